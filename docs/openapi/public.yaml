@@ -1978,13 +1978,13 @@ components:
             router.
         - const: organization_spend_limit_exceeded
           x-statuses: [429]
-          description: The tenant's spend limit is reached for this month.
+          description: The tenant's spend limit is reached, at admission or during the request.
         - const: project_spend_limit_exceeded
           x-statuses: [429]
-          description: The project's spend limit is reached for this month.
+          description: The project's spend limit is reached, at admission or during the request.
         - const: api_key_spend_limit_exceeded
           x-statuses: [429]
-          description: The key's spend limit is reached for this month.
+          description: The key's spend limit is reached, at admission or during the request.
         - const: change_limit_exceeded
           x-statuses: [429]
           description: The tenant has made too many changes to its account.

@@ -12,7 +12,7 @@
 
 **Symptom:** Most of a first burst that would cost half of a limit gets `rate_limit_exceeded`.
 
-**Cause:** Until its first lease, a metro has a tenth of the remainder divided by the number of metros. From 90% of the limit on, a request without `max_tokens` reserves its whole context, so a small remainder admits one at a time in each metro.
+**Cause:** Until its first lease, a metro has a tenth of the remainder divided by the number of metros. A small remainder admits one request at a time in each metro.
 
 **Why it remains:** A request never waits for another metro, so a holder can admit only what no other may.
 

@@ -1,12 +1,8 @@
 # K1665: Closed streams with keys hold a spend limit until their answers expire
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 2
-
-**Issue:** The unread answers of closed streams with an `Idempotency-Key` count against a spend limit until they expire
-
-**Workaround:** Cancel a request whose stream you close
 
 **Found by:** a review of the fixes to spend limits
 
@@ -14,6 +10,8 @@
 
 **Cause:** The unread part of a keyed answer can be fetched and billed until it expires, so it counts against the limit.
 
-**Why it remains:** A router cannot know whether such an answer will be fetched.
+**Fix:** That of [K1014](K1014.md): unread answers hold only about a tenth of the limit.
 
 **Test:** `tests/simulator/test_spend_conservation.py::test_abandoned_streams_with_keys_do_not_block_their_tenant`
+
+**Cost:** Beyond that tenth, a keyed request that finishes without a client is cancelled, and its repeat gets that failure.

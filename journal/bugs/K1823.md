@@ -1,12 +1,8 @@
 # K1823: Long answers block their tenant far below its spend limit
 
-**Status:** partly fixed
+**Status:** fixed
 
 **Rank:** 2
-
-**Issue:** Once running answers without a low `max_tokens` have cost about 15% of what remains of a spend limit, the tenant's other calls get retryable 429s until they end
-
-**Workaround:** Set `max_tokens` to 4,096 or less
 
 **Found by:** an independent model-run test of an unreleased fix
 
@@ -14,8 +10,6 @@
 
 **Cause:** Such an answer holds six times its output so far ([K1269](K1269.md)), and after its end it can count twice until the next settlement. The registry's cost includes that, and a holder took it as billed once it exceeded the lowered limit.
 
-**Fix:** A holder with a recent lease no longer takes the registry's cost as billed. One without a lease still does, for about half a second.
+**Fix:** An answer holds only 2 s of further output, and its excess counts once. A holder with a recent lease no longer takes the registry's cost as billed.
 
-**Why it remains:** A lower factor admits more long answers beyond the limit.
-
-**Test:** `tests/simulator/test_spend_conservation.py::test_running_answers_that_cost_a_third_of_the_limit_block_no_call`, `tests/router/test_spend_coordinator.py::test_lowered_limit_does_not_take_the_registrys_reservations_as_billed`
+**Test:** `tests/simulator/test_spend_conservation.py::test_running_answers_that_cost_a_third_of_the_limit_block_no_call`, `tests/simulator/test_spend_conservation.py::test_long_answers_below_nine_tenths_of_the_limit_are_neither_stopped_nor_refused`, `tests/router/test_spend_coordinator.py::test_lowered_limit_does_not_take_the_registrys_reservations_as_billed`

@@ -108,7 +108,7 @@ def test_limit_per_minute_survives_a_restart_of_its_holder_and_coordinator():
     assert 0.9 <= measure_share(fleet, "tokens", send_load) <= 1.1
 
 
-_UNUSABLE_LEASES = expect_failure("K1663: a restarted router's lease is unusable for 80 s")
+_UNUSABLE_LEASES = expect_failure("K1663: a killed router's lease is unusable for 80 s")
 
 
 @pytest.mark.parametrize(
@@ -134,6 +134,23 @@ def test_spending_survives_a_restart_of_every_router(wait_s, load_s):
     assert 1.0 <= measure_share(fleet, "cents", send_load) <= 1.1
 
 
+def test_routers_that_stop_in_order_return_their_leases():
+    """K1663."""
+    fleet = LimitedFleet(3)
+
+    async def send_load():
+        await fleet.send_load(20, 6)
+        await asyncio.sleep(6)
+        for router_id in fleet.list_router_ids(fleet.metros):
+            await fleet.cluster.drain("router", router_id)
+            await asyncio.sleep(1)
+            await fleet.cluster.restart("router", router_id, "intact")
+            await asyncio.sleep(3)
+        await fleet.send_load(20, 10, fleet.metros[:2])
+
+    assert 0.95 <= measure_share(fleet, "cents", send_load) <= 1.1
+
+
 def test_spend_limit_is_not_exceeded_just_after_a_restart_of_every_router():
     """The bound for the timing with which the previous test is expected to fail."""
     fleet = LimitedFleet(3)
@@ -150,7 +167,7 @@ def test_spend_limit_is_not_exceeded_just_after_a_restart_of_every_router():
     assert 0.6 <= measure_share(fleet, "cents", send_load) <= 1.1
 
 
-def test_closed_streams_cause_no_final_refusal_below_the_spend_limit():
+def test_closed_streams_cause_no_refusal_below_the_spend_limit():
     fleet = LimitedFleet(2)
     router_id, codes = fleet.list_router_ids(fleet.metros)[0], set()
 
@@ -164,7 +181,7 @@ def test_closed_streams_cause_no_final_refusal_below_the_spend_limit():
         return await fleet.send_request(router_id), await fleet.sum_usage()
 
     last_code, (_, _, cents) = fleet.run(send_closed_streams())
-    assert (codes, last_code) == ({None, "rate_limit_exceeded"}, None)
+    assert (codes, last_code) == ({None}, None)
     assert cents < 2.5
 
 

@@ -74,8 +74,11 @@ class SpendingTenant:
             request_id = await close_stream(self.fleet, router_id, body, key)
             self._unread_ids += [request_id] if request_id else []
             return
+        body |= {"stream": True} if kind == "stream" else {}
         reply = await self.fleet.call(router_id, "POST", "responses", body)
-        if reply.status:
+        if kind == "stream" and reply.status == 200:
+            self.codes[SPEND_CODE if SPEND_CODE in str(reply.body) else None] += 1
+        elif reply.status:
             self.codes[reply.body["error"]["code"] if reply.status != 200 else None] += 1
 
     async def send_requests(
@@ -151,8 +154,8 @@ def test_burst_without_max_tokens_is_admitted_far_below_the_limit(kind, count):
     assert tenant.codes == {None: count}
 
 
-@expect_failure("K1269: many unexpectedly long answers at once exceed a spend limit")
 def test_long_answers_without_max_tokens_stay_within_the_limit():
+    """K1269."""
     tenant = SpendingTenant(1, limit_cents=100)
 
     async def send_traffic():
@@ -161,8 +164,44 @@ def test_long_answers_without_max_tokens_stay_within_the_limit():
     assert tenant.run(send_traffic) <= 100 + len(METROS) * 10
 
 
-@expect_failure("K1014: late fetches of closed streams without a key exceed a spend limit")
+@pytest.mark.parametrize(("kind", "seed"), [("stream", 0), ("stream", 1), ("blocking", 2)])
+def test_burst_of_long_answers_is_stopped_near_the_limit(kind, seed):
+    """K1269. The answers would cost 4 times the limit, and a stopped stream is billed."""
+    tenant = SpendingTenant(seed, limit_cents=300)
+
+    async def send_traffic():
+        await tenant.send_requests(4, 10, [kind], token_count=3000, max_output_tokens=None)
+
+    assert 270 <= tenant.run(send_traffic) <= 300 + 30
+    assert tenant.codes[SPEND_CODE] >= 10
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_long_answers_below_nine_tenths_of_the_limit_are_neither_stopped_nor_refused(seed):
+    """K1823. The answers outlast a settlement, and some end while the others run."""
+    tenant = SpendingTenant(seed, limit_cents=400)
+
+    async def send_traffic():
+        for token_count in 2000, 3000, 3700:
+            kinds = ["stream", "blocking"]
+            await tenant.send_requests(0.5, 8, kinds, token_count, max_output_tokens=None)
+        await tenant.send_requests(1, 150, token_count=1, max_output_tokens=1)
+
+    assert tenant.run(send_traffic) == 349.5
+    assert set(tenant.codes) == {None}
+
+
+def test_answers_of_closed_streams_are_kept_up_to_a_tenth_of_the_limit():
+    tenant = SpendingTenant(1, limit_cents=200)
+
+    async def send_traffic():
+        await tenant.send_requests(0.02, 600, ["unread", "unread without key"], MAX_TOKENS)
+
+    assert 20 <= tenant.run(send_traffic) <= 20 + 3 * MAX_REQUEST_CENTS
+
+
 def test_late_fetches_without_keys_stay_within_the_limit():
+    """K1014."""
     tenant = SpendingTenant(1, limit_cents=30)
 
     async def send_traffic():
@@ -192,8 +231,8 @@ def test_burst_of_half_the_limit_is_admitted():
     assert tenant.run(tenant.send_burst) == 90
 
 
-@expect_failure("K1665: closed streams with keys hold a spend limit until their answers expire")
 def test_abandoned_streams_with_keys_do_not_block_their_tenant():
+    """K1665."""
     tenant = SpendingTenant(1, limit_cents=30)
 
     async def send_traffic():
@@ -205,8 +244,8 @@ def test_abandoned_streams_with_keys_do_not_block_their_tenant():
     assert tenant.codes == {None: 1}
 
 
-@expect_failure("K1823: long answers without max_tokens block their tenant far below its limit")
 def test_running_answers_that_cost_a_third_of_the_limit_block_no_call():
+    """K1823."""
     tenant = SpendingTenant(1, limit_cents=250)
 
     async def send_traffic():
@@ -234,7 +273,7 @@ def test_prediction_is_not_taken_as_billed_while_a_metro_is_down():
         await asyncio.sleep(10)
         await tenant.send_request(1, router_id)
         assert SPEND_CODE not in tenant.codes
-        await asyncio.sleep(40)  # Until a settlement, a long answer counts twice (K1823).
+        await asyncio.sleep(1)
         tenant.codes.clear()
         await tenant.send_request(1, router_id)
 
@@ -242,8 +281,8 @@ def test_prediction_is_not_taken_as_billed_while_a_metro_is_down():
     assert tenant.codes == {None: 1}
 
 
-@expect_failure("K1826: deleted answers still hold a spend limit")
 def test_delete_of_unread_answers_frees_the_limit():
+    """K1826."""
     tenant = SpendingTenant(1, limit_cents=30)
 
     async def send_traffic():

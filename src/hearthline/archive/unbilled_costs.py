@@ -40,7 +40,7 @@ class UnbilledCosts:
         total = billed_cost + open_cost + self._reserved_costs[name]
         recent_costs = self._recent_costs.get(name, {})
         recent_cost = sum(cost for each, cost in recent_costs.items() if each >= period)
-        return MetroCosts(billed_cost, total, total - recent_cost)
+        return MetroCosts(billed_cost, total, total - recent_cost, open_cost)
 
     def add_open_cost(self, row: OpenCost) -> None:
         _add_cost(self._open_costs, row, row.end_hour, row.cost_nano_usd)
@@ -48,9 +48,9 @@ class UnbilledCosts:
     def add_change(self, change: SpendChange) -> None:
         self.remove_reservations([change.request_id])
         self.add_open_cost(row := change.open_cost)
-        _add_cost(
-            self._recent_costs, row, change.period, change.billed_nano_usd + row.cost_nano_usd
-        )
+        cost = change.billed_nano_usd + row.cost_nano_usd - change.excess_nano_usd
+        _add_cost(self._recent_costs, row, change.period, cost)
+        _add_cost(self._recent_costs, row, change.excess_period, change.excess_nano_usd)
 
     def add_reservations(self, reservations: Mapping[str, Reservation]) -> list[str]:
         """Add the result of a scan of the journal. Return the earlier requests that it lacks."""

@@ -10,7 +10,7 @@ from typing import NamedTuple
 import msgspec
 from msgspec.structs import replace
 
-from hearthline.billing.spend import OpenCost, SpendChange
+from hearthline.billing.spend import OpenCost, SpendChange, get_period
 from hearthline.billing.totals import HOUR_S
 from hearthline.billing.usage import (
     NEVER_FETCHED_STATUS,
@@ -115,6 +115,8 @@ def compute_spend_change(bill: Bill, step: BillStep, *, is_new: bool) -> SpendCh
         summary.reserved_period,
         step.record.cost_nano_usd if step.record else 0,
         OpenCost(total.tenant, total.key_id, total.project_id, end_hour, open_cost),
+        summary.compute_excess_cost() if is_new else 0,
+        get_period(total.finished_at),
     )
 
 
@@ -140,8 +142,8 @@ def compute_payment(
 
 
 def _compute_open_cost(bill: Bill | None) -> int:
-    """Without a key, a stream that was not resumed counts as stopped by its user."""
-    if not bill or (bill.first_record and not bill.summary.is_keyed):
+    """A failure's tokens cannot be fetched, so its first record has all that were delivered."""
+    if not bill or (bill.first_record and not bill.summary.is_completion):
         return 0
     billed_cost = bill.first_record.cost_nano_usd if bill.first_record else 0
     return max(0, bill.summary.compute_max_cost() - billed_cost)

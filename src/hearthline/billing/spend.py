@@ -44,6 +44,9 @@ class SpendChange(msgspec.Struct, frozen=True, array_like=True, gc=False):
     period: int
     billed_nano_usd: int
     open_cost: OpenCost
+    excess_nano_usd: int = 0
+    """The part of both costs that belongs to `excess_period` instead of `period`."""
+    excess_period: int = 0
 
 
 class MetroCosts(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -55,6 +58,8 @@ class MetroCosts(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """`billed`, the open costs, and the reservations of unfinished requests."""
     settled: int = 0
     """`total` without the requests that were reserved in or after the period that was asked for."""
+    unread: int = 0
+    """The open costs."""
 
 
 def get_period(wall_time: float) -> int:

@@ -101,8 +101,8 @@ class OutcomeSummary(msgspec.Struct, frozen=True, omit_defaults=True):
     """None if no home is paid."""
     reserved_period: int = 0
     """`Reservation.period`, or 0 for a request without a spend limit."""
-    is_keyed: bool = False
-    """With `reserved_period`: whether the client may come back for an answer that it has left."""
+    reserved_cost: int | None = None
+    """If set, the holder counts the cost only up to this, and the request's owner the excess."""
     claimed_cost: int | None = None
     """Set while the tokenizer's count is pending, which can raise the cost up to this."""
 
@@ -120,6 +120,11 @@ class OutcomeSummary(msgspec.Struct, frozen=True, omit_defaults=True):
         token_count = min(total.completion_tokens, self.max_tokens)
         counts = total.prompt_tokens, total.cached_tokens, token_count
         return max(self.claimed_cost or 0, rates.compute_cost(*counts) if rates else 0)
+
+    def compute_excess_cost(self) -> int:
+        if self.reserved_cost is None:
+            return 0
+        return max(0, self.compute_max_cost() - self.reserved_cost)
 
 
 class Delivery(msgspec.Struct, frozen=True, omit_defaults=True):

@@ -148,6 +148,7 @@ class Router:
         """Hand the remaining requests to the other routers, and end their clients' calls."""
         self.readiness.enter_phase(RouterPhase.WITHDRAWN)
         await self.ingress.resolver.receipts.wait_for_receipts(_RECEIPT_WAIT_S)
+        await self.ingress.holder.return_leases()
         self.readiness.enter_phase(RouterPhase.STOPPING)
         for loop in self._loops:
             loop.cancel()

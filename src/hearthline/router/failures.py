@@ -98,11 +98,21 @@ FLEX_QUEUE_FULL = Failure(
     429, "fleet_busy", "The tenant has its limit of unfinished flex work at this router."
 )
 RATE_LIMITED = Failure(429, "rate_limit_exceeded", "The tenant is above its request rate limit.")
+_SPEND_LIMIT_OWNERS = {"organization": "organization", "project": "project", "api_key": "API key"}
 SPEND_LIMITS_EXCEEDED = {
     kind: Failure(
         429, f"{kind}_spend_limit_exceeded", f"The {name} has reached its monthly spend limit."
     )
-    for kind, name in (("organization",) * 2, ("project",) * 2, ("api_key", "API key"))
+    for kind, name in _SPEND_LIMIT_OWNERS.items()
+}
+SPEND_LIMIT_STOPS = {
+    kind: Failure(
+        429,
+        f"{kind}_spend_limit_exceeded",
+        f"The request was stopped, because bills and other requests hold the {name}'s whole "
+        "monthly spend limit.",
+    )
+    for kind, name in _SPEND_LIMIT_OWNERS.items()
 }
 CRASH_LIMIT_EXCEEDED = Failure(
     429,
@@ -114,6 +124,12 @@ CRASH_LIMIT_EXCEEDED = Failure(
 # The rest are final outcomes.
 CANCELLED = Failure(409, "request_cancelled", "The request was cancelled.")
 CLIENT_GONE = Failure(409, "request_cancelled", "The request was cancelled after its client left.")
+TOO_MANY_UNREAD_ANSWERS = Failure(
+    409,
+    "request_cancelled",
+    "The request was cancelled after its client left, because unread answers hold a tenth of a "
+    "spend limit.",
+)
 CONVERSATION_DELETED = Failure(
     409, "request_cancelled", "The request was cancelled by the delete of its conversation."
 )

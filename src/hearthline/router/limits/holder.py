@@ -3,12 +3,13 @@
 import asyncio
 import collections
 import math
+from collections.abc import Sequence
 
 import msgspec
 from msgspec.structs import replace
 
 from hearthline.archive.months import get_month
-from hearthline.billing.spend import Reservation, get_period, list_scopes
+from hearthline.billing.spend import Reservation, get_period
 from hearthline.billing.usage import UsageRecord
 from hearthline.protocol.errors import Failure, RequestError
 from hearthline.router import failures
@@ -21,7 +22,14 @@ from hearthline.router.limits.leases import (
     Lease,
     get_capacity,
 )
-from hearthline.router.limits.quotas import Charge, Quota, Quotas, Unit, select_coordinator
+from hearthline.router.limits.quotas import (
+    Charge,
+    Quota,
+    Quotas,
+    Unit,
+    list_reserved_quotas,
+    select_coordinator,
+)
 from hearthline.router.limits.spend_coordinator import SETTLEMENT_DELAY_S
 from hearthline.router.limits.spend_holding import SpendHolding, compute_first_allowances
 from hearthline.router.metros.first_routers import FirstRouters
@@ -32,6 +40,9 @@ MIN_RENEWAL_INTERVAL_S = 0.5
 
 _FIRST_RENEWAL_DELAY_S = 0.05
 _RENEWAL_TIMEOUT_S = 2.0
+_RETURN_TIMEOUT_S = 0.25
+_MAX_UNREAD_SHARE = 0.1
+"""The share of a spend limit that answers whose clients have left may hold."""
 _MAX_RESERVED_TOKENS = 4096
 """A `max_tokens` up to this is always reserved in full. A higher one says little of the output."""
 _SPEND_FAILOVER_S = 5.0
@@ -75,6 +86,8 @@ class LeaseHolder:
         first_routers: FirstRouters,
         coordinator: Coordinator,
     ) -> None:
+        self.is_stopping = False
+        """Whether `return_leases` was called, after which another router must decide."""
         self._link_address = link_address
         self._runtime = runtime
         self._quotas = quotas
@@ -85,7 +98,6 @@ class LeaseHolder:
         """The holdings that are renewed at once."""
         self._low_balances: dict[Quota, tuple[float, float]] = {}
         """The limit and the balance of each idle spend limit that has less than an allowance."""
-        self._excess_quotas: dict[Quota, None] = {}
         self._month = get_month(runtime.get_wall_time())
         self._failed_metros: dict[str, float] = {}
         """The time of the first failure, by metro."""
@@ -156,32 +168,49 @@ class LeaseHolder:
 
     def set_cost(self, reservation: Reservation, cost: int | None, output_tokens: int) -> None:
         """Replace one of this holder's reservations with its request's cost. None is a refund."""
-        for quota in _list_quotas(reservation):
+        for quota in list_reserved_quotas(reservation):
             if isinstance(holding := self._holdings.get(quota), SpendHolding):
                 holding.set_cost(reservation.period, reservation.reservation_id, cost)
                 if cost:
                     holding.add_output(output_tokens)
 
-    def set_excess_costs(self, costs: list[tuple[Reservation, int]]) -> None:
-        """Set what this router's running requests need beyond their reservations at any holder."""
-        sums = collections.Counter[Quota]()
-        for reservation, cost in costs:
-            sums.update(dict.fromkeys(_list_quotas(reservation), cost))
-        for quota in {**self._excess_quotas, **sums}:
-            if holding := self._open_spend_holding(quota):
-                holding.set_excess_cost(sums[quota], self._runtime.get_time())
-        self._excess_quotas = dict.fromkeys(sums)
-
-    def add_excess_cost(self, reservation: Reservation, cost: int) -> None:
-        """Hold a finished request's cost beyond its reservation, if the metros count only that."""
-        period = get_period(self._runtime.get_wall_time())
-        if cost > 0 and reservation.period <= period - get_period(SETTLEMENT_DELAY_S):
-            for holding in filter(None, map(self._open_spend_holding, _list_quotas(reservation))):
-                holding.add_finished_cost(period, cost, self._runtime.get_time())
-
-    def _open_spend_holding(self, quota: Quota) -> SpendHolding | None:
+    def open_spend_holding(self, quota: Quota) -> SpendHolding | None:
+        """Return the holding of a running request's limit. It learns the use without a lease."""
         holding = self._open_holding(quota) if self._quotas.get_limit(quota) else None
-        return holding if isinstance(holding, SpendHolding) else None
+        if not isinstance(holding, SpendHolding):
+            return None
+        if holding.offered_at == -math.inf:
+            self._new_holdings[quota] = holding
+        holding.offered_at = self._runtime.get_time()
+        return holding
+
+    def get_overdraft(self, quota: Quota) -> float:
+        """Return by how much the fleet's bills and reservations exceed the limit of `quota`."""
+        holding, limit = self._holdings.get(quota), self._quotas.get_limit(quota)
+        return holding.get_known_use() - limit if limit and isinstance(holding, SpendHolding) else 0
+
+    def admit_unread_cost(self, quotas: list[Quota], cost: int) -> bool:
+        """Count an answer that waits for a fetch, unless such answers hold their whole share."""
+        now = self._runtime.get_time()
+        holdings = list(filter(None, map(self.open_spend_holding, quotas)))
+        for holding in holdings:
+            limit = self._quotas.get_limit(holding.quota) or 0
+            if holding.get_unread_cost(now) >= _MAX_UNREAD_SHARE * limit:
+                return False
+        for holding in holdings:
+            holding.add_unread_cost(cost, now)
+        return True
+
+    async def return_leases(self) -> None:
+        """Report the spend limits' final use, so that the rest of their leases is free at once."""
+        self.is_stopping = True
+        holdings = [each for each in self._holdings.values() if isinstance(each, SpendHolding)]
+        for holding in holdings:
+            del self._holdings[holding.quota]
+            holding.release_lease()
+            holding.is_renewing = False  # The coordinator ignores an overtaken report.
+        if holdings and (tasks := self._start_renewals(holdings)):
+            await asyncio.wait(tasks, timeout=_RETURN_TIMEOUT_S)
 
     def _compute_reserved_cost(
         self,
@@ -190,9 +219,9 @@ class LeaseHolder:
         limits: list[tuple[Quota, float]],
         max_tokens: int,
     ) -> int:
-        """Return the request's highest cost, or an estimate if that is far above any usual cost.
+        """Return the request's highest cost, or a first step if that is far above any usual cost.
 
-        A whole context for each request would refuse a tenant that is far below its limit.
+        `RunningCosts` reserves the further steps.
         """
         spend = [
             (e, n)
@@ -201,11 +230,10 @@ class LeaseHolder:
         ]
         if not spend:
             return 0
-        if charge.max_output_tokens and any(each.is_near_limit(limit) for each, limit in spend):
-            return charge.compute_cost(charge.max_output_tokens, is_bound=True)
         if max_tokens > _MAX_RESERVED_TOKENS:
             max_tokens = min(max_tokens, spend[-1][0].estimate_output_tokens())
-        return charge.compute_cost(max_tokens)
+        is_near_limit = any(each.is_near_limit(limit) for each, limit in spend)
+        return charge.compute_cost(max_tokens, is_bound=is_near_limit)
 
     def _create_reservation(
         self, charge: Charge, cost: int, holdings: list[Holding]
@@ -241,12 +269,10 @@ class LeaseHolder:
         if quota.unit is Unit.NANO_USD_PER_MONTH:
             # Only the logs make a refusal final: most requests cost less than their reservations.
             if lease.billed >= limit:
-                scope = quota.scope
-                kind = "api_key" if scope == charge.key_id else "project"
-                return failures.SPEND_LIMITS_EXCEEDED[kind if scope else "organization"]
+                return failures.SPEND_LIMITS_EXCEEDED[quota.get_scope_kind(charge.key_id)]
             message = (
-                "Unfinished requests, and unread answers with an idempotency key, have reserved "
-                "this metro's share of a spend limit."
+                "Unfinished requests and unread answers have reserved this metro's share of a "
+                "spend limit."
             )
         else:
             owner = "project" if quota.scope else "organization"
@@ -266,6 +292,7 @@ class LeaseHolder:
             if quota.unit is Unit.NANO_USD_PER_MONTH:
                 limit, balance = self._low_balances.pop(quota, (None, 0.0))
                 balance = balance if limit == self._quotas.get_limit(quota) else math.inf
+                balance = 0.0 if self.is_stopping else balance
                 holding = SpendHolding(
                     quota, self._month, self._runtime.rng.getrandbits(63), balance
                 )
@@ -323,7 +350,7 @@ class LeaseHolder:
         if limit and balance < compute_first_allowances(limit, hint) / self._metro_count:
             self._low_balances[quota] = limit, balance
 
-    def _start_renewals(self, holdings: list[Holding]) -> None:
+    def _start_renewals(self, holdings: Sequence[Holding]) -> list[asyncio.Task[None]]:
         all_metros, now = self._first_routers.list_metros(), self._runtime.get_time()
         self._metro_count, failed = len(all_metros), self._failed_metros
         rate_metros = tuple(each for each in all_metros if each not in failed)
@@ -336,8 +363,7 @@ class LeaseHolder:
                 if len(batches[metro]) < MAX_BATCH_COUNT:
                     holding.is_renewing = True
                     batches[metro].append(holding)
-        for metro, batch in batches.items():
-            self._runtime.spawn_task(self._renew_leases(metro, batch))
+        return [self._runtime.spawn_task(self._renew_leases(*each)) for each in batches.items()]
 
     def _probe_metros(self, metros: list[str]) -> None:
         for metro in metros:
@@ -374,11 +400,6 @@ class LeaseHolder:
         for holding, lease in zip(holdings, leases, strict=False):
             if lease:
                 holding.set_lease(lease, get_time())
-
-
-def _list_quotas(reservation: Reservation) -> list[Quota]:
-    scopes = list_scopes(reservation.key_id, reservation.project_id)
-    return [Quota(reservation.tenant, Unit.NANO_USD_PER_MONTH, each) for each in scopes]
 
 
 def _build_statuses(

@@ -37,6 +37,8 @@ class Settlement(msgspec.Struct, frozen=True, array_like=True, gc=False):
     cost: int = 0
     billed: int = 0
     """The month's billed costs, which also include those of later requests."""
+    unread: int = 0
+    """As `MetroCosts.unread`."""
 
 
 class SpendReport(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -51,6 +53,8 @@ class SpendReport(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """From the last lease. A coordinator in another metro continues from it."""
     excess_cost: int = 0
     """What the router's running requests need beyond their reservations."""
+    refundable_cost: float = math.inf
+    """The part of `costs` that outcomes can still return to `balance`."""
 
 
 class Report(msgspec.Struct, array_like=True, gc=False):

@@ -7,7 +7,8 @@ from collections.abc import Iterator
 import msgspec
 
 from hearthline.billing.prices import Rates
-from hearthline.billing.spend import list_scopes
+from hearthline.billing.spend import Reservation, list_scopes
+from hearthline.journal.records import Work
 from hearthline.registry.state import RateLimit
 from hearthline.router.admission.tenants import RegistryCopy, Tenants
 from hearthline.router.rendezvous import rank_by_hash
@@ -32,6 +33,12 @@ class Quota(msgspec.Struct, frozen=True, array_like=True, gc=False):
     scope: str = ""
     """A name in `OwnLimits`, or empty for the whole tenant."""
 
+    def get_scope_kind(self, key_id: str) -> str:
+        """Return whose spend limit this is, for a request of `key_id`."""
+        if not self.scope:
+            return "organization"
+        return "api_key" if self.scope == key_id else "project"
+
 
 class Charge(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """What the limits need to know of a request. It has no text."""
@@ -44,9 +51,8 @@ class Charge(msgspec.Struct, frozen=True, array_like=True, gc=False):
     rates: Rates | None
     is_flex: bool
     is_batch: bool
-    max_output_tokens: int = 0
-    """The longest possible output. Release 0.9.0 sends neither this nor `max_prompt_tokens`."""
     max_prompt_tokens: int = 0
+    """Release 0.9.0 does not send it."""
 
     def compute_amount(self, unit: Unit, output_tokens: int) -> int:
         """Return what the request reserves of a rate limit."""
@@ -56,6 +62,17 @@ class Charge(msgspec.Struct, frozen=True, array_like=True, gc=False):
         """With `is_bound`, the prompt counts as the most that a tokenizer would find."""
         prompt_tokens = max(self.prompt_tokens, self.max_prompt_tokens * is_bound)
         return self.rates.compute_cost(prompt_tokens, 0, output_tokens) if self.rates else 0
+
+
+def restore_charge(work: Work) -> Charge:
+    info = work.info
+    names = info.tenant, info.project_id, info.key_id, info.model
+    return Charge(*names, work.prompt.token_count, info.rates, info.is_flex, bool(info.batch_id))
+
+
+def list_reserved_quotas(reservation: Reservation) -> list[Quota]:
+    scopes = list_scopes(reservation.key_id, reservation.project_id)
+    return [Quota(reservation.tenant, Unit.NANO_USD_PER_MONTH, each) for each in scopes]
 
 
 @functools.lru_cache(maxsize=1 << 16)

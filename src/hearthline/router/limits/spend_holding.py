@@ -19,8 +19,10 @@ LEASE_DURATION_S = 20.0
 
 _FIRST_SHARE = 0.1
 _NEAR_LIMIT_SHARE = 0.9
-"""From this share of the limit on, every request reserves its highest cost."""
+"""From this share of the limit on, a request reserves the highest count of its prompt."""
 _RISE_WEIGHT, _FALL_WEIGHT = 0.2, 0.05
+_UNREAD_WINDOW_S = 90.0
+"""Exceeds the time from an outcome's commit to a settlement that has its open cost."""
 _MAX_PERIOD_COUNT = 64
 """While no period is settled, the oldest ones beyond this count are merged."""
 
@@ -44,11 +46,14 @@ class SpendHolding(Holding):
         "_excess_cost",
         "_holding_id",
         "_mean_tokens",
+        "_needs_lease",
         "_periods",
         "_reported_at",
         "_reported_costs",
         "_reported_excess",
         "_sequence",
+        "_unread_cost",
+        "_unread_until",
         "_usable_until",
         "settlement",
     )
@@ -63,11 +68,15 @@ class SpendHolding(Holding):
         self._reported_costs: dict[int, int] = {}
         self._excess_cost, self._reported_excess, self._mean_tokens = 0, 0, 0.0
         self._sequence = 0
+        self._needs_lease = False
+        """As in the last report. Without it, a reply only gives the fleet's use."""
         self._reported_at = self._usable_until = -math.inf
+        self._unread_cost, self._unread_until = 0, -math.inf
 
     @property
     def is_running_out(self) -> bool:
-        return super().is_running_out or self.report.used < 0 or self._excess_cost > 0
+        has_changed = self.report.used < 0 or (self.report.used > 0 and not self._needs_lease)
+        return super().is_running_out or has_changed or self._excess_cost > 0
 
     @property
     def needs_early_renewal(self) -> bool:
@@ -85,14 +94,31 @@ class SpendHolding(Holding):
         weight = _RISE_WEIGHT if token_count > self._mean_tokens else _FALL_WEIGHT
         self._mean_tokens += weight * (token_count - self._mean_tokens)
 
-    def set_excess_cost(self, cost: int, now: float) -> None:
+    def get_known_use(self) -> float:
+        """Return the fleet's use. The registry's cost is left out, because it falls only late."""
+        lease = self.lease
+        return (lease.billed if lease.is_provisional else lease.used) + self.report.used
+
+    def set_excess_cost(self, cost: int) -> None:
+        """Set what this router's running requests hold beyond their reservations at any holder."""
         self.report.used += cost - self._excess_cost
         self._balance -= cost - self._excess_cost
-        self._excess_cost, self.offered_at = cost, now
+        self._excess_cost = cost
 
-    def add_finished_cost(self, period: int, cost: int, now: float) -> None:
-        self._add_cost(self._periods.setdefault(period, _Period()), cost)
-        self.offered_at = now
+    def finish_excess_cost(self, predicted_cost: int, period: int, cost: int) -> None:
+        """Replace one request's part of the excess cost with its final `cost`."""
+        self.set_excess_cost(max(0, self._excess_cost - predicted_cost))
+        if cost:
+            self._add_cost(self._periods.setdefault(period, _Period()), cost)
+
+    def get_unread_cost(self, now: float) -> int:
+        """Return the fleet's unread cost, with this router's answers that a settlement can lack."""
+        return max(self.settlement.unread, self._unread_cost if now < self._unread_until else 0)
+
+    def add_unread_cost(self, cost: int, now: float) -> None:
+        self._unread_cost = self.get_unread_cost(now) + cost
+        if now >= self._unread_until:
+            self._unread_until = now + _UNREAD_WINDOW_S
 
     def prepare_offer(self, limit: float, metro_count: int, billed: int, now: float) -> None:
         self.offered_at = now
@@ -143,7 +169,7 @@ class SpendHolding(Holding):
     def take_report(self, now: float) -> Report:
         report = super().take_report(now)
         self._sequence, self._reported_at = self._sequence + 1, now
-        self._reported_excess = self._excess_cost
+        self._reported_excess, self._needs_lease = self._excess_cost, report.needs_lease
         self._reported_costs = {period: each.cost for period, each in self._periods.items()}
         balance = self._balance if math.isfinite(self._balance) else 0.0
         report.spend = SpendReport(
@@ -153,6 +179,7 @@ class SpendHolding(Holding):
             balance,
             self.settlement,
             self._excess_cost,
+            sum(sum(each.reservations.values()) for each in self._periods.values()),
         )
         return report
 
@@ -161,10 +188,12 @@ class SpendHolding(Holding):
         if settlement.month != self.month:  # One of the two clocks has not reached the new month.
             return
         self.lease, self._leased_at = lease, now
-        self._usable_until = self._reported_at + LEASE_DURATION_S
-        reported = sum(cost for p, cost in self._reported_costs.items() if p >= settlement.period)
-        held = sum(each.cost for p, each in self._periods.items() if p >= settlement.period)
-        self._balance = lease.amount + reported - held + self._reported_excess - self._excess_cost
+        if self._needs_lease:
+            self._usable_until = self._reported_at + LEASE_DURATION_S
+            reported = sum(e for p, e in self._reported_costs.items() if p >= settlement.period)
+            held = sum(each.cost for p, each in self._periods.items() if p >= settlement.period)
+            excess_change = self._excess_cost - self._reported_excess
+            self._balance = lease.amount + reported - held - excess_change
         if settlement.period >= self.settlement.period:
             self.settlement = settlement
             self._periods = {p: each for p, each in self._periods.items() if p >= settlement.period}

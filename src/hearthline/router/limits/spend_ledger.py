@@ -7,6 +7,7 @@ A request counts in exactly one of two sums, by the period of its reservation:
 | Before `Settlement.period` | The metros: usage records, open bills and journal records   |
 | Later                      | Its holder: its reservation, and after its outcome its cost |
 
+What a request costs beyond its reservation belongs to its owner, and to the period of its outcome.
 These sums, the holders' unused leases and the first allowances together never exceed the limit.
 """
 
@@ -44,6 +45,9 @@ class _Holder(msgspec.Struct, array_like=True, gc=False):
     sequence: int = 0
     demand: float = 0.0
     """The offered amounts, which decay with time."""
+    has_lease: bool = True
+    """False if it only reports running requests' costs, or has returned its lease."""
+    refundable_cost: float = math.inf
 
 
 class SpendState(msgspec.Struct, omit_defaults=True):
@@ -94,16 +98,28 @@ class SpendLedger:
         is_new, earlier_used = name not in state.holders, self._sum_reported_costs()
         if not (holder := self._add_report(name, spend, wall_time)):
             return None
+        self.needs_write |= holder.has_lease != report.needs_lease
+        holder.has_lease = report.needs_lease
+        holder.refundable_cost = spend.refundable_cost if holder.has_lease else 0
         if is_new and report.known_used and spend.settlement.month == state.settlement.month:
             self._continue_from(max(earlier_used, report.known_used) + report.used, wall_time)
         self._add_demand(holder, report.offered, now)
-        if not (state.is_known and report.needs_lease):
+        if not state.is_known:
             return None
-        used, period = self.get_used(), get_period(wall_time)
-        others = [each for each in state.holders.values() if each is not holder]
-        remainder = limit - compute_first_allowances(limit, hint) - used
+        amount = (
+            self._grant_amount(holder, spend, limit, hint, wall_time) if holder.has_lease else 0
+        )
+        used, settlement = self.get_used(), state.settlement
+        return Lease(amount, 0, 0, used, 0, (0, 0), 0, settlement.billed, settlement=settlement)
+
+    def _grant_amount(
+        self, holder: _Holder, spend: SpendReport, limit: float, hint: int, wall_time: float
+    ) -> float:
+        period = get_period(wall_time)
+        others = [each for each in self.state.holders.values() if each is not holder]
+        remainder = limit - compute_first_allowances(limit, hint) - self.get_used()
         amount = remainder - sum(max(0.0, each.balance) for each in others)
-        active = [holder, *(each for each in others if each.end_period > period)]
+        active = [holder, *(each for each in others if each.has_lease and each.end_period > period)]
         remainder -= self.sum_expired_leases(wall_time)
         share, demand = 1 / len(active), sum(each.demand for each in active)
         share = (share + holder.demand / demand) / 2 if demand > 1e-9 else share
@@ -117,8 +133,7 @@ class SpendLedger:
         amount = min(amount, spend.balance if is_close else target)
         self.needs_write |= amount > spend.balance
         holder.balance = max(amount, spend.balance)  # The reply may be lost.
-        settlement = state.settlement
-        return Lease(amount, 0, 0, used, 0, (0, 0), 0, settlement.billed, settlement=settlement)
+        return amount
 
     def add_lower_bound(
         self, period: int, costs: Sequence[MetroCosts], hint: int, limit: float
@@ -136,7 +151,9 @@ class SpendLedger:
             cost = max(cost, self._first_hint) if hint else cost
         reached_cost = hint if limit <= hint != state.own_hint else 0
         billed = max(state.settlement.billed, polled.billed, reached_cost)
-        self._set_settlement(replace(state.settlement, cost=cost, billed=billed))
+        self._set_settlement(
+            replace(state.settlement, cost=cost, billed=billed, unread=polled.unread)
+        )
         self._polled_total = polled.total
 
     def settle_period(
@@ -165,7 +182,7 @@ class SpendLedger:
         state.absent_metros, state.is_known = absent_metros, True
         polled = sum_costs([polled, state.absent_costs])
         self._set_settlement(
-            Settlement(state.settlement.month, period, polled.settled, polled.billed)
+            Settlement(state.settlement.month, period, polled.settled, polled.billed, polled.unread)
         )
         self._polled_total = polled.total
 
@@ -232,7 +249,7 @@ class SpendLedger:
         """Set `settlement`, and remove what it includes from the holders.
 
         A holder may have used a finished request's reservation again without reporting that, so
-        until its next report, the amounts move to its balance.
+        until its next report, the refundable amounts move to its balance.
         """
         state, period = self.state, settlement.period
         self.needs_write |= settlement != state.settlement
@@ -240,4 +257,6 @@ class SpendLedger:
         state.holders = {k: each for k, each in state.holders.items() if each.end_period > period}
         for holder in state.holders.values():
             for each in [each for each in holder.costs if each < period]:
-                holder.balance += holder.costs.pop(each)
+                cost = min(holder.costs.pop(each), holder.refundable_cost)
+                holder.balance += cost
+                holder.refundable_cost -= cost

@@ -20,19 +20,16 @@ from hearthline.protocol.pki.credentials import hash_secret
 from hearthline.registry.state import KEY_ID_LENGTH
 from hearthline.router import failures
 from hearthline.router.limits.holder import (
-    MIN_RENEWAL_INTERVAL_S,
     Decision,
     LeaseHolder,
     RateStatus,
     build_status,
 )
-from hearthline.router.limits.quotas import Charge, Quota, Quotas, Unit
+from hearthline.router.limits.quotas import Charge, Quota, Quotas, Unit, restore_charge
 from hearthline.router.rendezvous import rank_by_hash
 from hearthline.router.requests.dependencies import Dependencies
-from hearthline.router.requests.driver import OwnedRequest
 from hearthline.router.requests.interfaces import RequestHandle, Submission
 from hearthline.router.requests.recount import count_marker_tokens
-from hearthline.router.requests.table import RequestTable
 from hearthline.router.rpc.methods import Method, PeerUnavailableError
 from hearthline.router.rpc.peers import Peers
 from hearthline.router.submission.repeats import Repeats
@@ -42,12 +39,8 @@ _TIMEOUTS_S = (0.1, 0.04)
 _MAX_BLOCK_S = 0.2
 _MAX_STATUS_COUNT = 20_000
 _COST_TIMEOUT_S = 2.0
-_OUTPUT_GROWTH_FACTOR = 6
-"""A running request holds this multiple of its output so far."""
 _MAX_PROMPT_RATIO = 2
 """A tokenizer's count over the estimate, which has at least a token for every four bytes."""
-_DEFAULT_CONTEXT_TOKENS = 1 << 17
-"""For a model whose context neither the catalogue nor a linked home states."""
 _DECIDE = Method[tuple[Charge, int, int], Decision](
     "decide_request", tuple[Charge, int, int], Decision
 )
@@ -150,27 +143,9 @@ class TenantLimits:
             self._start_refund(address, charge, decision)
         return handle
 
-    async def raise_reservations(self, requests: RequestTable) -> None:
-        """Keep the reservation of each of this router's requests ahead of its output."""
-        while True:
-            await asyncio.sleep(MIN_RENEWAL_INTERVAL_S)
-            costs = [
-                (reservation, cost)
-                for request in requests.by_id.values()
-                if (reservation := request.state.record.reservation)
-                and (cost := _predict_cost(request) - reservation.cost_nano_usd) > 0
-            ]
-            self._holder.set_excess_costs(costs)
-
     def _build_charge(self, submission: Submission) -> Charge:
         dependencies, key_hash = self._dependencies, submission.key.key_hash
         prompt, catalogue = submission.prompt, dependencies.catalogue
-        model, pool = (
-            catalogue.entries.get(submission.model),
-            dependencies.fleet.get_pool(submission.model),
-        )
-        sizes = (model and model.context_tokens) or 0, pool.max_context_tokens if pool else 0
-        context_tokens = max(sizes) or _DEFAULT_CONTEXT_TOKENS
         return Charge(
             submission.tenant,
             dependencies.tenants.get_project_id(key_hash),
@@ -180,18 +155,14 @@ class TenantLimits:
             submission.rates or catalogue.get_rates(submission.model, submission.is_flex),
             submission.is_flex,
             bool(submission.batch_id),
-            prompt.features.limit_tokens(context_tokens),
             _MAX_PROMPT_RATIO * prompt.token_count + count_marker_tokens(prompt),
         )
 
     def _correct_request(self, work: Work, record: Record, summary: OutcomeSummary) -> None:
         if reserved_tokens := work.info.reserved_tokens:
-            self._holder.correct_request(_restore_charge(work), reserved_tokens, summary.total)
+            self._holder.correct_request(restore_charge(work), reserved_tokens, summary.total)
         if record.reservation:
-            cost = summary.compute_max_cost()
-            self._holder.add_excess_cost(
-                record.reservation, cost - record.reservation.cost_nano_usd
-            )
+            cost = summary.compute_max_cost() - summary.compute_excess_cost()
             self._report_cost(record.reservation, cost, summary.total.completion_tokens)
 
     def _report_cost(
@@ -265,6 +236,8 @@ class TenantLimits:
                 await self._peers.call(address, _REFUND, (charge, output_tokens))
 
     async def _answer_decision(self, request: tuple[Charge, int, int]) -> Decision:
+        if self._holder.is_stopping:
+            raise PeerUnavailableError
         return self._holder.decide_request(*request)
 
     async def _answer_refund(self, request: tuple[Charge, int]) -> None:
@@ -281,16 +254,3 @@ class TenantLimits:
             if not self._peers.is_unreachable(member.link_address)
         }
         return rank_by_hash(tenant, addresses)
-
-
-def _predict_cost(request: OwnedRequest) -> int:
-    work = request.context.work
-    token_count = work.prompt.features.limit_tokens(_OUTPUT_GROWTH_FACTOR * request.count_tokens())
-    token_count = min(token_count, work.context_tokens or token_count)
-    return _restore_charge(work).compute_cost(token_count)
-
-
-def _restore_charge(work: Work) -> Charge:
-    info = work.info
-    names = info.tenant, info.project_id, info.key_id, info.model
-    return Charge(*names, work.prompt.token_count, info.rates, info.is_flex, bool(info.batch_id))

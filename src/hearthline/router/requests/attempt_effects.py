@@ -199,4 +199,9 @@ class AttemptEffects:
             context.dependencies.placer.record_flex_output(
                 context.permit.demand, attempt.token_count
             )
+        if context.state.record.reservation and isinstance(result, events.Completed):
+            for check_completion in context.dependencies.completion_checks:
+                if failure := check_completion(context.work.info.request_id, result):
+                    context.handle_event(events.Failed(failure))
+                    return
         context.handle_event(result)

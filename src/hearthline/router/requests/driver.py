@@ -33,6 +33,7 @@ from hearthline.router.requests.search_effects import SearchEffects
 from hearthline.router.requests.state import RequestState
 
 _REPLAY_POLL_INTERVAL_S = 0.02
+_MIN_RATE_SAMPLE_S = 1.0
 _MAX_DEFERRED_CONFIRM_BYTES = 64 << 10
 _STREAMING_TICK_INTERVAL_S = 1.0
 """The tick interval of an attempt that has relayed an event.
@@ -81,10 +82,13 @@ class OwnedRequest:
     def info(self) -> RequestInfo:
         return self.context.work.info
 
-    def count_tokens(self) -> int:
-        """Return the output so far, or 0 once the outcome is committed."""
-        attempt = self._attempts.current
-        return attempt.token_count if attempt and not self._journal.outcome else 0
+    def predict_tokens(self, duration_s: float) -> float:
+        """Return the output after `duration_s` more at its mean rate, or 0 after the outcome."""
+        if not (attempt := self._attempts.current) or self._journal.outcome:
+            return 0
+        age_s = self._dependencies.runtime.get_time() - attempt.started_at
+        age_s += attempt.age_at_adoption_s
+        return attempt.token_count * (1 + duration_s / max(age_s, _MIN_RATE_SAMPLE_S))
 
     def start(self) -> None:
         """Start a new request."""

@@ -27,6 +27,8 @@ from hearthline.router.requests.recount import ClaimedBill
 from hearthline.router.requests.writer import Write
 from hearthline.store.interface import BATCH_DELAY_S, MAX_BATCH_DELAY_FACTOR
 
+_MAX_SHORT_REQUEST_S = 2.0
+"""A shorter request's whole cost goes to its holder, which may admit the next call at once."""
 _T = TypeVar("_T")
 _NO_PROGRESS = Progress()
 _PREFILL_SHARE = 1 / 4
@@ -191,9 +193,9 @@ class JournalEffects:
             outcome = replace(outcome, key_status=KeyStatus.UNKNOWN)
         summary, attempt, recounter = result.summary, attempts.current, dependencies.recounter
         if reservation := state.record.reservation:
-            summary = replace(
-                summary, reserved_period=reservation.period, is_keyed=state.policy.is_keyed
-            )
+            is_short = outcome.finished_at - outcome.info.created_at < _MAX_SHORT_REQUEST_S
+            cost = None if is_short else reservation.cost_nano_usd
+            summary = replace(summary, reserved_period=reservation.period, reserved_cost=cost)
         if not (attempt and summary.total.has_counts) or (
             attempt.may_have_been_streamed and outcome.failure
         ):

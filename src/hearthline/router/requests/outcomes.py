@@ -37,6 +37,7 @@ _BILLABLE_FAILURES = (
     failures.CLIENT_GONE,
     failures.CONVERSATION_DELETED,
     failures.OUTPUT_TOO_LARGE,
+    failures.TOO_MANY_UNREAD_ANSWERS,
 )
 
 
@@ -145,7 +146,8 @@ def build_final_result(
             is_estimated=True,
             gpu_ms=progress.shared_gpu_ms,
         )
-        ordered_tokens = total.completion_tokens if info.mode is Mode.BACKGROUND else 0
+        is_ordered = info.mode is Mode.BACKGROUND and result in _BILLABLE_FAILURES
+        ordered_tokens = total.completion_tokens if is_ordered else 0
         # An adopter does not know how much its predecessor relayed.
         relayed_count = MAX_OUTPUT_BYTES if is_adopted else progress.relayed_token_count
         max_tokens = work.prompt.features.limit_tokens(max(ordered_tokens, relayed_count))
@@ -208,6 +210,8 @@ def _find_failure_condition(
     failure: Failure, mode: Mode, progress: Progress, *, has_reader: bool, is_adopted: bool
 ) -> BillingCondition | None:
     """Return None for a failure that is never billed."""
+    if failure in failures.SPEND_LIMIT_STOPS.values():
+        return BillingCondition.TOKENS
     if failure not in _BILLABLE_FAILURES:
         return None
     if not (progress.token_count or progress.gpu_ms):

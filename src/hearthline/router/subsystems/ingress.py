@@ -13,6 +13,7 @@ from hearthline.router.forwarding.owner import Owner
 from hearthline.router.limits.coordinator import Coordinator
 from hearthline.router.limits.holder import LeaseHolder
 from hearthline.router.limits.quotas import Quotas
+from hearthline.router.limits.running_costs import RunningCosts
 from hearthline.router.limits.spend_coordinator import SpendCoordinator
 from hearthline.router.limits.stored_windows import StoredWindows
 from hearthline.router.limits.tenant_limits import TenantLimits
@@ -134,7 +135,8 @@ class Ingress:
         holder = LeaseHolder(storage.link_address, runtime, quotas, first_routers, coordinator)
         limits = TenantLimits(storage.link_address, dependencies, peers, quotas, holder, repeats)
         self._jobs = storage.jobs
-        self._limits, self._requests = limits, requests
+        self.holder = holder
+        self._running_costs = RunningCosts(dependencies, requests, holder)
         submitter = Submitter(dependencies, limits, forwarder, local)
         self.service = RouterService(
             dependencies, tenants, limits, submitter, forwarder, reader, repeats
@@ -145,7 +147,7 @@ class Ingress:
             self._claim_maintenance.follow_homes(self._jobs),
             self._claim_maintenance.sweep_claims(self._jobs),
             self._voting.keep_links_open(),
-            self._limits.raise_reservations(self._requests),
+            self._running_costs.repeat_reservations(),
             self.metros.run(),
             self.metros.discover_routers(),
         ]
