@@ -10,6 +10,6 @@
 
 **Cause:** Both ends counted only whole messages against the link's timeout of 5 s, and the router's pings waited behind the grant. [K1501](K1501.md) was the same mistake between routers.
 
-**Fix:** The agent counts arriving bytes as contact, and sends a report each second while a message is incomplete. The request now completes, but usually in its second attempt ([K1827](K1827.md)). A home of 0.9.0 still closes the link.
+**Fix:** The agent counts arriving bytes as contact, and sends a report each second while a message is incomplete. [K1827](K1827.md) kept the request from completing in its first attempt. A home of 0.9.0 still closes the link.
 
 **Test:** `tests/node/test_links.py::test_link_stays_open_at_both_ends_while_a_large_message_arrives`

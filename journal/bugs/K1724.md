@@ -10,6 +10,6 @@
 
 **Cause:** The fix of [K1273](K1273.md) wrote a registry change that they cannot decode.
 
-**Fix:** The command writes it only if every router reports that it can. A router that has stopped in order is not asked ([K1822](K1822.md)).
+**Fix:** The command writes it only if every router reports that it can. [K1822](K1822.md) covers a router that has stopped in order.
 
 **Test:** `tests/router/test_spend_upgrade.py::test_rotation_detects_a_router_that_cannot_decode_its_change`

@@ -1,15 +1,15 @@
 # K1827: A large prompt on a gray link is sent and generated twice
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 3
-
-**Issue:** If a prompt takes many seconds to reach its home, the router replaces that attempt as slow just after it has arrived
 
 **Found by:** an independent model-run test of the fix of [K1503](K1503.md), in 6 of 7 runs
 
 **Cause:** `StallDetector` counts the grant's transfer as the engine's delay. The request completes, but after 37 to 48 s instead of 16 s.
 
+**Fix:** The time until an attempt is suspect starts again when its link answers the ping behind the grant.
+
 **Test:** `tests/router/test_stalls.py::test_attempt_is_not_suspect_just_after_its_grant_has_arrived`
 
-**Failed attempts:** None.
+**Cost:** After any silence of its link, a slow attempt is replaced at least 1.5 s later.

@@ -23,12 +23,17 @@ def test_use_that_an_old_holder_reports_counts_against_the_limit():
     assert 800 <= used <= 1000
 
 
-@pytest.mark.parametrize(("can_replace_keys", "names"), [(True, []), (None, ["north"])])
-def test_rotation_detects_a_router_that_cannot_decode_its_change(can_replace_keys, names):
-    """K1724. None stands for a router that omits the field."""
+@pytest.mark.parametrize(
+    ("can_replace_keys", "url_count", "names"),
+    [(True, 1, []), (None, 1, ["north"]), (True, 2, ["north"])],
+)
+def test_rotation_detects_a_router_that_cannot_decode_its_change(
+    can_replace_keys, url_count, names
+):
+    """K1724 and K1822. None stands for a router that omits the field."""
     (field,) = (e for e in msgspec.structs.fields(RouterView) if e.name == "can_replace_keys")
     router = mock.Mock(can_replace_keys=can_replace_keys or field.default)
-    metro = mock.Mock()
+    metro = mock.Mock(admin_urls=["url"] * url_count)
     metro.name = "north"
     metro.call_any_router.return_value = mock.Mock(MetroView, routers=[router])
     assert _list_old_metros([metro]) == names

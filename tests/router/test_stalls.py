@@ -1,13 +1,11 @@
 """What slow and lost attempts do to their node's rank."""
 
 from types import SimpleNamespace
-from unittest.mock import Mock
 
 import pytest
 
 from hearthline.router.fleet.reputation import Reputation
 from hearthline.router.requests.stalls import ProgressStatus, StallDetector
-from tests.support.expected_failures import check_setup, expect_failure
 
 
 @pytest.fixture
@@ -56,10 +54,10 @@ def test_router_outwaits_the_node_for_a_buffered_tool_call(node, has_tools, expe
     assert statuses.index(ProgressStatus.STALLED) == expected_timeout_s + 1
 
 
-@expect_failure("K1827: the transfer of a large grant counts as the engine's delay")
-def test_attempt_is_not_suspect_just_after_its_grant_has_arrived():
-    node = Mock()
+def test_attempt_is_not_suspect_just_after_its_grant_has_arrived(node):
+    """K1827."""
     detector, node.health.is_unresponsive = StallDetector(node, 0.0, predicted_at=1.0), True
-    check_setup(detector.check_progress(0, 16.0) is ProgressStatus.HEALTHY, "no suspect yet")
+    assert detector.check_progress(0, 16.0) is ProgressStatus.HEALTHY
     node.health.is_unresponsive = False  # The ping behind the grant has been answered.
     assert detector.check_progress(0, 16.3) is ProgressStatus.HEALTHY
+    assert detector.check_progress(0, 19.6) is ProgressStatus.SUSPECT

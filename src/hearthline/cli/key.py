@@ -156,12 +156,17 @@ def _keep_settings(fleet: FleetClient, rotation: AddKey) -> AddKey:
 
 
 def _list_old_metros(metros: Sequence[MetroClient]) -> list[str]:
-    """Return the metros with a router that may be unable to decode a `ReplaceKey`."""
+    """Return the metros with a router that may be unable to decode a `ReplaceKey`.
+
+    A router that was stopped in order is in no view, but still has its URL in `admin_urls`.
+    """
     results = _admin.call_concurrently(lambda e: e.call_any_router("/metro", MetroView), metros)
     return [
         metro.name
         for metro, view in results
-        if not (isinstance(view, MetroView) and all(e.can_replace_keys for e in view.routers))
+        if not isinstance(view, MetroView)
+        or len(view.routers) < len(metro.admin_urls)
+        or not all(each.can_replace_keys for each in view.routers)
     ]
 
 

@@ -36,6 +36,7 @@ class StallDetector:
         "_node",
         "_progress_at",
         "_suspect_at",
+        "_suspect_delay_s",
         "_window_end_at",
         "_window_start_count",
         "affects_reputation",
@@ -49,7 +50,8 @@ class StallDetector:
         self._event_count = 0
         self._progress_at = predicted_at if predicted_at < math.inf else now
         self._due_at = predicted_at
-        self._suspect_at = self._due_at + _SUSPECT_LATENESS_S + (self._due_at - now)
+        self._suspect_delay_s = 2 * (predicted_at - now) + _SUSPECT_LATENESS_S
+        self._suspect_at = now + self._suspect_delay_s
         self._granted_at = now if predicted_at < math.inf else -math.inf
         self._window_end_at = min(self._suspect_at, self._progress_at + _PACE_WINDOW_S)
         self._window_start_count = 0
@@ -78,6 +80,8 @@ class StallDetector:
                 return ProgressStatus.STALLED
         elif not event_count and now - self._due_at > _PROBE_LATENESS_S:
             self._node.send_ping(now)
-            if now > self._suspect_at and not self._node.health.is_unresponsive:
+            if self._node.health.is_unresponsive:  # The ping may be waiting behind the grant.
+                self._suspect_at = now + self._suspect_delay_s
+            elif now > self._suspect_at:
                 return ProgressStatus.SUSPECT
         return ProgressStatus.HEALTHY
