@@ -38,6 +38,7 @@ from hearthline.router.api.stream_results import StreamResults
 from hearthline.router.api.tracing.tracer import Tracer, has_collector
 from hearthline.router.config import RouterConfig
 from hearthline.router.core import Router
+from hearthline.router.huge_pages import manage_huge_pages
 from hearthline.router.memory import manage_garbage
 from hearthline.router.placement.placer import Placer
 from hearthline.router.rollouts.driver import RolloutDriver
@@ -105,6 +106,7 @@ async def serve_router(
         router.start(
             network.distribute_trust_list(),
             manage_garbage(router.requests.__len__),
+            manage_huge_pages(),
             views.run(),
             *serve_batches(api_server, router),
             *serve_conversations(router),
