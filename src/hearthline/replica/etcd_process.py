@@ -33,7 +33,7 @@ _TUNING_VARIABLES = {
     "GOMAXPROCS": "4",
     # Each call copies the buffer of uncommitted writes, so most of the heap is garbage.
     "GOGC": "200",
-    # Each batch ends with a commit of the database, which stops all writes for two fsyncs.
+    # For an etcd that serves no router. `compute_batch_limits` replaces it otherwise.
     "ETCD_EXPERIMENTAL_COMPACTION_BATCH_LIMIT": "50000",
     "ETCD_EXPERIMENTAL_BACKEND_BBOLT_FREELIST_TYPE": "map",
     # etcd formats the whole of a slow transaction for its warning, even if it then logs nothing.
@@ -43,6 +43,16 @@ _TUNING_VARIABLES = {
 
 Unlike a flag, a variable that a later version of etcd has renamed does not stop it from starting.
 """
+_BATCH_LIMITS = {
+    # etcd applies no write during a batch of a compaction, which takes about 4 us for each key.
+    "ETCD_EXPERIMENTAL_COMPACTION_BATCH_LIMIT": 10_000,
+    # The buffer that each call copies never shrinks. With one bulk transaction beyond this limit,
+    # it stays at 5,832 entries. A metro at its peak writes fewer in `backend-batch-interval`.
+    "ETCD_BACKEND_BATCH_LIMIT": 4800,
+}
+"""The operations between two commits of the database on a fast disk; see journal/compaction.md."""
+_FAST_FSYNC_S = 0.01
+_MAX_BATCH_FACTOR = 5
 
 
 @dataclass(frozen=True, slots=True)
@@ -59,6 +69,15 @@ class Overrides:
 
 
 NO_OVERRIDES = Overrides()
+
+
+def compute_batch_limits(fsync_s: float) -> dict[str, str]:
+    """Return the variables that size etcd's batches for a disk whose fsync takes `fsync_s`.
+
+    Each batch ends with two fsyncs, during which etcd applies no write.
+    """
+    factor = min(max(1.0, fsync_s / _FAST_FSYNC_S), _MAX_BATCH_FACTOR)
+    return {name: str(round(factor * limit)) for name, limit in _BATCH_LIMITS.items()}
 
 
 @contextlib.contextmanager

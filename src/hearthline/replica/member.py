@@ -19,6 +19,7 @@ from hearthline.replica.erasure import FileEraser
 from hearthline.replica.etcd_process import (
     NO_OVERRIDES,
     Overrides,
+    compute_batch_limits,
     format_listen_flag,
     format_peer_url,
     reserve_address,
@@ -121,7 +122,8 @@ class MemberRunner:
             await replica.revocations.prepare_start()
         self._election_timeout_ms = self._choose_first_election_timeout_ms(is_overdue=False)
         override_flags = {**overrides.flags, "election-timeout": self._election_timeout_ms}
-        overrides = dataclasses.replace(overrides, flags=override_flags)
+        environment = compute_batch_limits(self._exchange.get_write_duration_s())
+        overrides = dataclasses.replace(overrides, flags=override_flags, environment=environment)
         replica.set_phase(Phase.LEARNER if state.is_learner else Phase.STARTING, "")
         async with contextlib.AsyncExitStack() as stack:
             gate = stack.enter_context(open_snapshot_gate(replica.disk.database_path))

@@ -6,6 +6,7 @@ import operator
 
 from prometheus_client import CollectorRegistry
 
+from hearthline.replica.etcd_process import compute_batch_limits
 from hearthline.store.interface import ABSENT, PRESENT, Transaction
 from hearthline.store.witness.metrics import WitnessCollector
 from tests.support.expected_failures import expect_failure
@@ -109,3 +110,14 @@ async def test_overlapping_batches_keep_each_chain_and_the_fence_through_faults(
         expected = {b"CHAIN/%d" % i: b"%d" % (len(chain) - 1) for i, chain in enumerate(revisions)}
         for name in group.names:
             assert await group.read_replica(name, b"CHAIN/") == expected
+
+
+async def test_etcd_starts_with_larger_batches_on_a_slow_disk(tmp_path):
+    with contextlib.closing(ReplicaGroup(tmp_path, 1)) as group:
+        group.enable_fsync_delays()
+        group.set_fsync_delay(0.06, "a")
+        await group.bootstrap()
+        environment = group.list_children("a")[0].environ()
+    fast_limits = compute_batch_limits(0.001)
+    assert fast_limits["ETCD_EXPERIMENTAL_COMPACTION_BATCH_LIMIT"] == "10000"
+    assert all(int(environment[name]) == 5 * int(limit) for name, limit in fast_limits.items())
