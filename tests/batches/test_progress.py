@@ -100,6 +100,23 @@ def test_router_without_homes_does_not_slow_a_batch(router_id):
     fleet.run(run_steps)
 
 
+def test_several_feeders_queue_under_one_line_for_each_slot_in_the_journal():
+    fleet = Fleet(metros=(Metro("entry", nodes=0, routers=1), Metro(METRO, nodes=12, routers=3)))
+
+    async def run_steps():
+        for _ in range(6):
+            await create_batch(fleet, build_input(300))
+        routers = [each.router for each in fleet.cluster.routers.values()]
+        slot_count, queued_counts = max(each.fleet.count_slots(MODEL) for each in routers), []
+        for _ in range(20):
+            await asyncio.sleep(0.25)
+            backlogs = [each.capacity._allocations.flex_backlogs.values() for each in routers]
+            queued_counts.append(sum(each.waiting_count for part in backlogs for each in part))
+        assert slot_count / 2 < max(queued_counts) < slot_count + 3 * 16
+
+    fleet.run(run_steps)
+
+
 def test_concurrent_and_refused_uploads_stay_within_the_limit(monkeypatch):
     create_quota = StorageQuota.__init__
     monkeypatch.setattr(StorageQuota, "__init__", lambda *each: create_quota(*each[:3], 3 << 20))

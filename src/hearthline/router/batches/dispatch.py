@@ -6,6 +6,7 @@ Owning a request takes most of a line's CPU time, so one router alone could not 
 import asyncio
 import contextlib
 import math
+import weakref
 from collections import Counter
 from collections.abc import Callable
 from http import HTTPStatus
@@ -24,6 +25,11 @@ from hearthline.router.rpc.methods import IncomingCall, PeerUnavailableError, St
 _AVOIDANCE_S = 5.0
 _MAX_ROUTER_TRIES = 2
 _POLL_INTERVAL_S = 2.0
+_QUEUED_LINES_PER_SLOT = 0.5
+_MIN_QUEUED_COUNT = 16
+_QUEUE_POLL_INTERVAL_S = 0.05
+_QUEUE_TIMEOUT_S = 15.0
+"""A line then enters a full queue, so that its deadline can move it to another metro."""
 _RUN_REQUEST = StreamMethod[Submission, str, Outcome]("run_batch_line", Submission, str, Outcome)
 """Runs a line's request at another router.
 
@@ -41,6 +47,7 @@ class Dispatcher:
         self._slot_counts: dict[str, dict[str, int]] = {}
         """What the metro's other routers have last reported, by address and model."""
         self._polled_at = -math.inf
+        self._queue_locks = weakref.WeakValueDictionary[tuple[str, str], asyncio.Lock]()
         router.peers.register_stream_handler(_RUN_REQUEST, self._serve_request)
 
     async def run_request(
@@ -135,8 +142,24 @@ class Dispatcher:
         self, submission: Submission, record_id: Callable[[str], None]
     ) -> Outcome:
         router = self._router
+        if submission.route.metro == router.config.metro:
+            await self._wait_for_queue(submission.tenant, submission.model)
         router.tenants.authenticate_hash(submission.key.key_hash)
         submission = replace(submission, received_at=router.runtime.get_time())
         handle = await router.service.submit(submission)
         record_id(handle.info.request_id)
         return await handle.wait_for_outcome()
+
+    async def _wait_for_queue(self, tenant: str, model: str) -> None:
+        """Keep a line out of the journal while this router's part of the flex queue is full.
+
+        Each feeder has its own window, so together they would queue several times the metro's
+        slots. Compactions rewrite queued prompts, and a router's loss has them all adopted.
+        """
+        router, lock = self._router, self._queue_locks.setdefault((tenant, model), asyncio.Lock())
+        slot_count = router.fleet.count_slots(model) / max(1, len(router.membership.members))
+        max_count = _MIN_QUEUED_COUNT + _QUEUED_LINES_PER_SLOT * slot_count
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(_QUEUE_TIMEOUT_S), lock:
+                while router.capacity.count_queued_flex(tenant, model) >= max_count:
+                    await asyncio.sleep(_QUEUE_POLL_INTERVAL_S)

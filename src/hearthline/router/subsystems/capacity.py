@@ -80,6 +80,11 @@ class Capacity:
             self.fleet.loop_lag.run(storage.runtime),
         ]
 
+    def count_queued_flex(self, tenant: str, model: str) -> int:
+        """Return how many of this router's flex requests no GPU has pulled yet."""
+        backlog = self._allocations.flex_backlogs.get((tenant, model))
+        return backlog.waiting_count if backlog else 0
+
     def _apply_registry(self, changes: ChangedNames) -> None:
         registry = self._storage.registry.current
         if "models" in changes:
