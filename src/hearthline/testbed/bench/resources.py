@@ -27,6 +27,9 @@ _FULL_SAMPLE_INTERVAL_S = 5.0
 _MACHINE_SAMPLE_INTERVAL_S = 1.0
 _PEAK_INTERVAL_S = 1.0
 _MAX_SATURATED_SHARE = 0.02
+_MAX_RUNNABLE_SHARE = 0.9
+"""A process of many homes that is runnable for longer delays their replies to the routers."""
+_HOME_ROLES = ("agent", "engine", "panel")
 _CPU_STATES = ("user", "nice", "system", "softirq", "iowait", "steal", "idle")
 
 
@@ -41,6 +44,8 @@ class RoleUsage:
     """The largest share of the time that one main thread was runnable and had no core."""
     peak_process_cores: float = 0.0
     """The most that one process used over a second, or over 5 s if it is a home's or a client's."""
+    peak_runnable_share: float = 0.0
+    """Like `peak_process_cores`, but the time that the process waited for a core counts too."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -75,6 +80,18 @@ class ResourceUsage:
 
     @property
     def invalid_reason(self) -> str | None:
+        return self._describe_saturated_cores() or self._describe_saturated_process()
+
+    def _describe_saturated_process(self) -> str | None:
+        for role, usage in self.roles.items():
+            if role in _HOME_ROLES and usage.peak_runnable_share > _MAX_RUNNABLE_SHARE:
+                return (
+                    f"one {role} process was runnable for {usage.peak_runnable_share:.0%} of an "
+                    f"interval, the limit is {_MAX_RUNNABLE_SHARE:.0%}; lower --homes-per-process"
+                )
+        return None
+
+    def _describe_saturated_cores(self) -> str | None:
         shares = {"the machine's CPUs": self.machine_saturated_share} | {
             f"the {usage.core_count} cores of the {name}": usage.saturated_share
             for name, usage in self.core_groups.items()
@@ -98,14 +115,19 @@ class _ProcessUsage:
     run_queue_s: float = 0.0
     peak_rss_bytes: int = 0
     peak_cores: float = 0.0
-    interval_start: tuple[float, float] | None = None
-    """The monotonic time and the CPU time at which the latest interval of `peak_cores` began."""
+    peak_runnable_share: float = 0.0
+    interval_start: tuple[float, float, float] | None = None
+    """The monotonic time, `cpu_s` and `run_queue_s` at the start of the peaks' latest interval."""
 
-    def update_peak(self, now: float) -> None:
-        started_at, cpu_s = self.interval_start = self.interval_start or (now, self.cpu_s)
-        if now - started_at >= _PEAK_INTERVAL_S:
-            self.peak_cores = max(self.peak_cores, (self.cpu_s - cpu_s) / (now - started_at))
-            self.interval_start = now, self.cpu_s
+    def update_peaks(self, now: float) -> None:
+        sample = now, self.cpu_s, self.run_queue_s
+        started_at, cpu_s, run_queue_s = self.interval_start = self.interval_start or sample
+        if (duration_s := now - started_at) >= _PEAK_INTERVAL_S:
+            cores = (self.cpu_s - cpu_s) / duration_s
+            runnable_share = cores + (self.run_queue_s - run_queue_s) / duration_s
+            self.peak_cores = max(self.peak_cores, cores)
+            self.peak_runnable_share = max(self.peak_runnable_share, runnable_share)
+            self.interval_start = sample
 
 
 async def measure_resources(
@@ -213,8 +235,8 @@ class _Sampler:
                     self._usages[process] = _ProcessUsage(role, part, *initial_times)
                 usage = self._usages[process]
                 usage.cpu_s = max(usage.cpu_s, cpu_s - usage.initial_cpu_s)
-                usage.update_peak(time.monotonic())
                 usage.run_queue_s = max(usage.run_queue_s, run_queue_s - usage.initial_run_queue_s)
+                usage.update_peaks(time.monotonic())
                 usage.peak_rss_bytes = max(usage.peak_rss_bytes, process.memory_info().rss)
 
     def _find_role(self, process: psutil.Process) -> str:
@@ -245,6 +267,7 @@ def _summarize_usages(usages: list[_ProcessUsage], duration_s: float) -> RoleUsa
         peak_process_rss_mb=round(max(usage.peak_rss_bytes for usage in usages) / 1e6, 1),
         longest_run_queue_share=round(max(usage.run_queue_s for usage in usages) / duration_s, 3),
         peak_process_cores=round(max(usage.peak_cores for usage in usages), 2),
+        peak_runnable_share=round(max(usage.peak_runnable_share for usage in usages), 2),
     )
 
 

@@ -32,9 +32,10 @@ In each set of figures:
 At the top level:
 - `violations`: the evidence for the first 25 of each kind.
 - `valid` is false if the load generator's lag exceeded 50 ms at p99, the link emulation fell
-  behind, the machine or one of `resources.core_groups` was 95% busy in over 2% of its seconds, or
-  there were `stalls`. A stall is a timer or send that is 0.25 s late, 0.5 s stolen from a core's
-  second, 3.5 s of saturation, or a disk write of 1 s.
+  behind, the machine or one of `resources.core_groups` was 95% busy in over 2% of its seconds, a
+  home's process was runnable for 90% of 5 s, or there were `stalls`. A stall is a timer or send
+  that is 0.25 s late, 0.5 s stolen from a core's second, 3.5 s of saturation, or a disk write of
+  1 s.
 - `joules_per_request`: the GPUs' energy above idle during the scored time, for each completed
   request. A GPU with any work draws its `active_watts`, or else `slots` x `watts_per_slot`.
 - `server_cpu_parts_ms`: the parts of `server_cpu_ms_per_request`.
