@@ -33,6 +33,16 @@ _DEFAULTS = SimulationSettings()
     show_default=True,
     help="How often engines send the tokens between the first and the last.",
 )
+@click.option(
+    "--router-cpu-speed",
+    type=click.FloatRange(0, min_open=True),
+    help="Make routers' work take time. At 1, a core serves about 250 streams a second.",
+)
+@click.option(
+    "--agent-cpu-speed",
+    type=click.FloatRange(0, min_open=True),
+    help="The same for agents. Below about 0.02, a busy agent's core is saturated.",
+)
 @click.option("--links", hidden=True, expose_value=False)  # So that `bench` commands run as is.
 @report_option
 def command(
@@ -42,6 +52,8 @@ def command(
     load_factor: float,
     policy: str,
     token_interval_ms: int,
+    router_cpu_speed: float | None,
+    agent_cpu_speed: float | None,
     report_path: Path | None,
 ) -> None:
     """Run SCENARIO in virtual time and check the promises.
@@ -49,7 +61,12 @@ def command(
     Exits with 1 if a promise was violated or simulated code failed, and with 2 on bad input.
     """
     scenario = load_scenario(scenario_path, seed, scale)
-    settings = SimulationSettings(policy, token_interval_ms / 1000)
+    settings = SimulationSettings(
+        policy,
+        token_interval_ms / 1000,
+        router_cpu_speed=router_cpu_speed,
+        agent_cpu_speed=agent_cpu_speed,
+    )
     length = int(scenario.duration_s)
     try:
         with click.progressbar(length=length, label="Simulating", file=sys.stderr) as bar:

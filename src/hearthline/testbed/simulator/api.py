@@ -26,6 +26,7 @@ from hearthline.router.requests.readers import write_new_events
 from hearthline.runtime import Runtime
 from hearthline.testbed.fake_engine.config import MODEL
 from hearthline.testbed.load.transport import CallRecorder
+from hearthline.testbed.simulator.cpu import BODY_BYTE_COST_S, BODY_COST_S, MESSAGE_COST_S
 from hearthline.testbed.simulator.http import Exchange
 from hearthline.testbed.simulator.network import Fabric
 from hearthline.testbed.simulator.router import SimulatedRouter
@@ -70,6 +71,7 @@ class _Handler:
             tenant, len(body), is_retry=is_retry, is_keyed=bool(key)
         ):
             raise RequestError(failure)
+        self._exchange.charge_time(BODY_COST_S + BODY_BYTE_COST_S * len(body))
         fields = msgspec.json.decode(body)
         submission = Submission(
             tenant,
@@ -126,6 +128,7 @@ class _Handler:
     def write_events(self, attempt: int, sequence: int, events: Sequence[Event]) -> None:
         if not self._exchange.has_unread_close:
             self._written_token_count = max(self._written_token_count, self._cursor.token_count)
+        self._exchange.charge_time(MESSAGE_COST_S)
         self._exchange.write(_record_events, attempt, sequence, len(events), extract_text(events))
 
     def write_error(self, failure: Failure, *, may_retry: bool = True) -> None:

@@ -20,6 +20,7 @@ from hearthline.testbed.simulator.configs import (
     build_node_config,
     build_router_config,
 )
+from hearthline.testbed.simulator.cpu import Cpu
 from hearthline.testbed.simulator.home import SimulatedAgent, SimulatedHome
 from hearthline.testbed.simulator.journal import Replica, SimulatedJournal
 from hearthline.testbed.simulator.network import Fabric, Host
@@ -170,12 +171,16 @@ class SimulatedCluster:
     def _add_agent(self, config: NodeConfig, home: SimulatedHome, *, has_watchdog: bool) -> None:
         node_id = config.node_id
         probes = [EngineProbe(engine) for engine in home.engines] if has_watchdog else None
-        agent = self.agents[node_id] = SimulatedAgent(self.fabric, config, home, probes)
+        cpu = self._create_cpu(self._settings.agent_cpu_speed)
+        agent = self.agents[node_id] = SimulatedAgent(self.fabric, config, home, probes, cpu)
         self._programs["agent", node_id] = [agent]
         self._programs["node", node_id].append(agent)
         if probes:
             watchdog = SimulatedWatchdog(self.scheduler, config, home.panel, probes, agent)
             self._programs["node", node_id].append(watchdog)
+
+    def _create_cpu(self, speed: float | None) -> Cpu | None:
+        return Cpu(self.scheduler, speed) if speed else None
 
     def _create_server_host(self, metro: MetroPlan, server_id: str) -> Host:
         site, site_rtt_s = metro.server_sites[server_id], self._site_rtts_s[metro.name]
@@ -202,6 +207,7 @@ class SimulatedCluster:
                 self.object_service,
                 PLACERS[settings.policy],
                 settings.max_clock_skew_s * self.runtime.rng.uniform(-1, 1),
+                self._create_cpu(settings.router_cpu_speed),
             )
             self._programs["router", router_id] = [program]
 

@@ -29,6 +29,12 @@ class SimulationSettings:
     """Decode every frame, and run every watchdog and panel poll, at a cost in time."""
     max_clock_skew_s: float = 0.05
     drain_timeout_s: float = 30.0
+    router_cpu_speed: float | None = None
+    agent_cpu_speed: float | None = None
+    """The speed of each router's and each agent's `Cpu`. With None, their work takes no time.
+
+    A speed shows how admission behaves on a saturated core, and slows the simulation by half.
+    """
 
 
 def build_router_config(

@@ -11,6 +11,7 @@ from hearthline.protocol.link import Identity, Role
 from hearthline.testbed.engine_configs import build_fake_engine_config
 from hearthline.testbed.plan import Home, Plan
 from hearthline.testbed.simulator.configs import SimulationSettings
+from hearthline.testbed.simulator.cpu import Cpu
 from hearthline.testbed.simulator.engine import EngineClient, SimulatedEngine
 from hearthline.testbed.simulator.network import Fabric, Host, SimulatedNetwork
 from hearthline.testbed.simulator.panel import PanelClient, SimulatedPanel
@@ -55,17 +56,19 @@ class SimulatedAgent(Program):
         config: NodeConfig,
         home: SimulatedHome,
         probes: Sequence[EngineProbe] | None,
+        cpu: Cpu | None = None,
     ) -> None:
         """`probes` are shared with the home's watchdog. Without them the agent polls sparsely."""
         self._fabric = fabric
         self._config = config
         self._home = home
         self._probes = probes
+        self._cpu = cpu
         self.start()
 
     def start(self) -> None:
         config, home = self._config, self._home
-        self.process = process = Process(self._fabric.scheduler, config.node_id)
+        self.process = process = Process(self._fabric.scheduler, config.node_id, cpu=self._cpu)
         runtime = process.runtime
         identity = Identity(Role.NODE, config.node_id, config.metro)
         self.network = SimulatedNetwork(self._fabric, home.host, process, identity)

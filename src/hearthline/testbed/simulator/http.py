@@ -6,6 +6,7 @@ from collections.abc import Callable, Coroutine
 from typing import Any, Protocol, TypeAlias
 
 from hearthline.testbed.load.transport import CallRecorder, UnreachableError
+from hearthline.testbed.simulator.cpu import MESSAGE_COST_S
 from hearthline.testbed.simulator.network import Channel, Fabric, Host
 from hearthline.testbed.simulator.scheduler import Process
 
@@ -30,6 +31,7 @@ class Exchange:
         self._server = server.process
         self._recorder = recorder
         self._scheduler = fabric.scheduler
+        self.charge_time = server.process.charge_time
         self._closed_at = math.inf
         self._request_channel = Channel(fabric, client_host, server.host, server.process)
         self._response_channel = Channel(fabric, server.host, client_host, client)
@@ -69,6 +71,7 @@ class Exchange:
         self._response_channel.transmit(0, self._finish, False)
 
     def _start_handler(self, handler: Handler) -> None:
+        self.charge_time(MESSAGE_COST_S)
         self._task = self._server.start_task(handler(self))
         self._task.add_done_callback(self._end_response)
 

@@ -17,6 +17,7 @@ from hearthline.protocol.errors import ProtocolError
 from hearthline.protocol.framing import FrameDecoder, encode_frame
 from hearthline.protocol.link import CONNECTION_LOST, HandlerFactory, Identity, LinkHandler, Message
 from hearthline.protocol.tls_network import CONNECT_TIMEOUT_S
+from hearthline.testbed.simulator.cpu import MESSAGE_COST_S
 from hearthline.testbed.simulator.scheduler import Process, ProcessState, Scheduler
 
 _MIN_RETRANSMISSION_TIMEOUT_S = 0.2
@@ -187,6 +188,7 @@ class SimulatedLink:
             return
         if self._deferred:
             self._send_deferred()
+        self.owner.process.charge_time(MESSAGE_COST_S)
         frame, remote = encode_frame(message), self.remote
         if self._fabric.uses_codec:
             self._channel.transmit(len(frame), remote._arrive, remote._receive_frame, frame)
@@ -253,6 +255,7 @@ class SimulatedLink:
     def _receive_message(self, message: Message) -> None:
         if not self._is_open:
             return
+        self.owner.process.charge_time(MESSAGE_COST_S)
         try:
             self._handler.handle_message(message)
         except ProtocolError as error:

@@ -6,6 +6,7 @@ from hearthline.protocol.link import Identity, Role
 from hearthline.router.config import RouterConfig
 from hearthline.router.core import Router
 from hearthline.router.placement.placer import Placer
+from hearthline.testbed.simulator.cpu import Cpu
 from hearthline.testbed.simulator.credentials import create_credentials
 from hearthline.testbed.simulator.journal import SimulatedJournal, SimulatedStore
 from hearthline.testbed.simulator.network import Fabric, Host, SimulatedNetwork
@@ -30,8 +31,10 @@ class SimulatedRouter(Program):
         object_service: SimulatedObjectService,
         create_placer: type[Placer],
         clock_skew_s: float,
+        cpu: Cpu | None = None,
     ) -> None:
         self.host = host
+        self._cpu = cpu
         self._config = config
         self._fabric = fabric
         self._journal = journal
@@ -45,7 +48,7 @@ class SimulatedRouter(Program):
 
     def start(self) -> None:
         config = self._config
-        self.process = process = Process(self._fabric.scheduler, config.router_id)
+        self.process = process = Process(self._fabric.scheduler, config.router_id, cpu=self._cpu)
         get_true_time = process.runtime.get_wall_time
         process.runtime.get_wall_time = lambda: get_true_time() + self.clock_offset_s
         self.network = SimulatedNetwork(self._fabric, self.host, process, self._identity)

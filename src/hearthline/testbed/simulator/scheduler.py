@@ -1,7 +1,8 @@
 """Virtual time, and simulated processes that can be paused and killed.
 
 Each process is an asyncio event loop of its own, and one scheduler runs the callbacks of all of
-them in order of time, then of creation. Callbacks take no virtual time.
+them in order of time, then of creation. Callbacks take no virtual time, unless their
+process has a `Cpu`.
 """
 
 import abc
@@ -19,6 +20,7 @@ from collections.abc import Callable, Coroutine, Iterator
 from typing import Any, TypeVar
 
 from hearthline.runtime import Runtime
+from hearthline.testbed.simulator.cpu import Cpu
 
 START_TIME_S = 1000.0
 """The monotonic clock at the start. It is not 0, as on a real machine."""
@@ -84,8 +86,11 @@ class _Delivery(Handle):
 class Process:
     """One run of a program, and its event loop. A restart is a new `Process`."""
 
-    def __init__(self, scheduler: "Scheduler", name: str, clock_skew_s: float = 0.0) -> None:
+    def __init__(
+        self, scheduler: "Scheduler", name: str, clock_skew_s: float = 0.0, cpu: Cpu | None = None
+    ) -> None:
         self.name = name
+        self.cpu = cpu
         self.process_id = len(scheduler.processes)
         self.state = ProcessState.RUNNING
         self.scheduler = scheduler
@@ -97,6 +102,8 @@ class Process:
         rng = scheduler.create_rng(f"process {name} {self.process_id}")
         wall_offset_s = WALL_TIME_OFFSET_S + clock_skew_s
         self.runtime = Runtime(self.time, lambda: scheduler.now + wall_offset_s, rng.randbytes, rng)
+        if cpu:
+            self.runtime.get_cpu_time = cpu.get_used_time
         scheduler.processes.append(self)
 
     @property
@@ -112,6 +119,10 @@ class Process:
     def deliver(self, callback: Callable[..., object], *args: Any) -> None:
         """Act as `deliver_at` for the current time, at a fraction of its cost."""
         self.scheduler.ready.append(_Delivery(self, 0.0, callback, args, None))
+
+    def charge_time(self, cost_s: float) -> None:
+        if self.cpu:
+            self.cpu.charge_time(cost_s)
 
     def start_task(self, coroutine: Coroutine[Any, Any, _T]) -> asyncio.Task[_T]:
         """Run `coroutine` in this process, from any process. An exception fails the run."""
@@ -338,6 +349,8 @@ class Scheduler:
             if process.state is not running:
                 if process.state is paused:
                     process.deferred_handles.append(handle)
+                continue
+            if process.cpu and not process.cpu.take_turn(handle):
                 continue
             if process is not current_process:
                 self.current_process = current_process = process
