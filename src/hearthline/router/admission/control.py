@@ -3,7 +3,6 @@
 import contextlib
 import functools
 import math
-import random
 from collections import defaultdict
 from collections.abc import Callable, Iterator
 
@@ -38,6 +37,7 @@ from hearthline.router.placement.cost import SPILL_RESERVE_FACTOR
 from hearthline.router.placement.demand import Demand, compute_deadline_s
 from hearthline.router.placement.token_bounds import count_min_tokens
 from hearthline.router.policy import RequestPolicy
+from hearthline.runtime import Runtime
 
 _SUSPECTED_OVERFLOW_RATIO = 2
 """The estimated size, in contexts, above which a prompt is decoded again for its lower bound."""
@@ -72,7 +72,7 @@ class AdmissionControl:
         commit_lag: CommitLag,
         get_weight: Callable[[str], float],
         has_fixed_metro: Callable[[str], bool],
-        rng: random.Random,
+        runtime: Runtime,
         *,
         sheds_load: bool,
     ) -> None:
@@ -84,9 +84,15 @@ class AdmissionControl:
         self._commit_lag = commit_lag
         self._get_weight = get_weight
         self._has_fixed_metro = has_fixed_metro
-        self._rng = rng
+        self._rng = runtime.rng
         self._sheds_load = sheds_load
-        self._limiter = WorkLimiter(self._get_lag_ratios)
+        self._limiter = WorkLimiter(self._get_lag_ratios, runtime.get_cpu_time)
+        """Limits the work that this router commits."""
+        self._entry_limiter = WorkLimiter(
+            lambda now: (self._get_lag_ratios(now)[0], 0.0), runtime.get_cpu_time
+        )
+        """Limits all work of a router that forwards. A slow journal is no reason to refuse that."""
+        self._forwarded_work = 0
         self._paused_until: dict[str, float] = {}
         self._full_models: dict[str, str] = {}
         """The model for which each tenant was last above its share. Headers do not name one."""
@@ -94,7 +100,6 @@ class AdmissionControl:
         """When each of those tenants last sent flex work, or named another model."""
         self._doubtful_budget = TokenBucket()
         self._outage_shedding = Shedding()
-        self._work_shedding = Shedding()
         self._slot_sheddings = defaultdict[str, Shedding](Shedding)
         """By model."""
 
@@ -110,28 +115,29 @@ class AdmissionControl:
     ) -> Failure | None:
         """Return a refusal that needs no body. `outage` is `Readiness.find_refusal`."""
         allocations, work = self._allocations, compute_work(byte_count)
+        limiter = self._entry_limiter if may_forward else self._limiter
         if outage and not may_forward and not self._take_doubtful_budget(work, now):
             return self._refuse_for_outage(outage, now)
         if tenant in allocations.flex_memory.amounts and not (
-            self._limiter.is_lagging and allocations.refusals.is_overloaded(tenant, now)
+            limiter.is_lagging and allocations.refusals.is_overloaded(tenant, now)
         ):
             return None  # Only the body shows whether this is more flex work, which waits instead.
         has_stalled = self._fleet.loop_lag.get_stall_s(now) > TARGET_FIRST_TOKEN_S
         if has_stalled and not self._take_doubtful_budget(work, now):
             return self._refuse_for_outage(failures.ROUTER_STALLED, now)
-        model = self._full_models.get(tenant, "")
-        if is_retry and (failure := self._check_retry(tenant, model, now)):
+        model = "" if may_forward else self._full_models.get(tenant, "")
+        if is_retry and (failure := self._check_retry(limiter, tenant, model, now)):
             return failure
         # A lagging router does not parse what it would probably refuse as it did a moment ago.
-        if self._limiter.is_lagging and now < self._paused_until.get(tenant, 0.0):
+        if limiter.is_lagging and now < self._paused_until.get(tenant, 0.0):
             return self._refuse_request(failures.ROUTER_BUSY, tenant, now)
-        is_above_share = model and not may_forward and self._predict_share(tenant, model, now)
+        is_above_share = model and self._predict_share(tenant, model, now)
         if is_above_share and not self._take_doubtful_budget(work, now):
             self._counters.shares_by_model[model].record_refusal(tenant, now)
             return self._refuse_for_share(tenant, model, now, is_retry=is_retry)
-        if failure := self._check_work(tenant, work, now, is_retry=is_retry):
+        if failure := self._check_work(limiter, tenant, work, now, is_retry=is_retry):
             return failure
-        self._limiter.unparsed_work += work
+        limiter.unparsed_work += work
         return None
 
     def admit_request(
@@ -149,7 +155,7 @@ class AdmissionControl:
     ) -> AdmissionPermit | Failure:
         """Return what the request holds until its end, or its refusal."""
         # The bodies whose headers one iteration of the event loop has read are parsed together.
-        self._limiter.unparsed_work = 0
+        self._limiter.unparsed_work = self._entry_limiter.unparsed_work = 0
         may_spill, work = not self._has_fixed_metro(tenant), compute_work(byte_count)
         now, is_flex = self._allocations.get_time(), policy.is_flex
         if is_flex and (own_pool := self._fleet.get_pool(model)):
@@ -169,7 +175,7 @@ class AdmissionControl:
         # Its TLS handshake may have waited for all of a stall, unseen by `waited_s`.
         stall_s = loop_lag.get_stall_s(received_at)
         if max(backlog_wait_s, stall_s) > max(deadline_s, TARGET_FIRST_TOKEN_S):
-            self._limiter.record_refused_work(work, now)
+            self._record_refused_work(work, now)
             return failures.ROUTER_STALLED
         if is_flex or self._full_models.get(tenant, model) != model:
             self._other_work_times[tenant] = now
@@ -189,17 +195,19 @@ class AdmissionControl:
         if is_flex:
             if failure := self._check_flex_load(pool, demand, byte_count, now):
                 return replace(failure, retry_after_ms=self._draw_delay_ms(MAX_RETRY_AFTER_S))
-        elif is_retry and (failure := self._check_retry(tenant, model, now)):
+        elif is_retry and (failure := self._check_retry(self._limiter, tenant, model, now)):
             # A forwarded or a keyed retry has not been refused from its headers.
-            self._limiter.record_refused_work(work, now)
+            self._record_refused_work(work, now)
             self._full_models[tenant] = model
             return failure
         elif failure := self._check_interactive_load(pool, demand, byte_count, now, is_retry):
-            self._limiter.record_refused_work(work, now)
+            self._record_refused_work(work, now)
             self._paused_until[tenant] = now + parameters.TARGET_LOOP_LAG_S
             return failure
         else:
-            self._limiter.record_work(tenant, work, self._get_weight(tenant), now)
+            weight = self._get_weight(tenant)
+            self._limiter.record_work(tenant, work, weight, now)
+            self._entry_limiter.record_work(tenant, work, weight, now)
         shares = self._counters.get_shares(model, is_flex)
         return AdmissionPermit(self._allocations, shares, pool, demand, byte_count)
 
@@ -207,7 +215,7 @@ class AdmissionControl:
     def hold_forwarded(self, tenant: str, byte_count: int, policy: RequestPolicy) -> Iterator[None]:
         """Admit a request while it waits for another metro's answer, or raise `RequestError`."""
         allocations, is_flex = self._allocations, policy.is_flex
-        self._limiter.unparsed_work = 0
+        self._entry_limiter.unparsed_work = 0
         work = 0 if is_flex else compute_work(byte_count)
         now, memory = (
             allocations.get_time(),
@@ -216,14 +224,16 @@ class AdmissionControl:
         if not allocations.has_memory(tenant, byte_count, is_flex=is_flex):
             raise RequestError(self._refuse_request(failures.ROUTER_BUSY, tenant, now))
         if work:
-            self._limiter.record_work(tenant, work, self._get_weight(tenant), now)
+            self._entry_limiter.record_work(tenant, work, self._get_weight(tenant), now)
         resident = allocations.flex_resident if is_flex else allocations.resident
         resident.add_amount(tenant, resident_bytes := estimate_memory_bytes(byte_count))
         memory.add_amount(tenant, byte_count := max(byte_count, MIN_REQUEST_MEMORY_BYTES))
         allocations.starting_work.add_amount(tenant, work)
+        self._forwarded_work += work
         try:
             yield
         finally:
+            self._forwarded_work -= work
             resident.add_amount(tenant, -resident_bytes)
             memory.add_amount(tenant, -byte_count)
             allocations.starting_work.add_amount(tenant, -work)
@@ -306,16 +316,21 @@ class AdmissionControl:
         budget = self._doubtful_budget
         return budget.take_token(_DOUBTFUL_WORK_PER_S, _DOUBTFUL_WORK_BURST, now, work)
 
-    def _check_work(self, tenant: str, work: int, now: float, *, is_retry: bool) -> Failure | None:
+    def _record_refused_work(self, work: int, now: float) -> None:
+        self._limiter.record_refused_work(work, now)
+        self._entry_limiter.record_refused_work(work, now)
+
+    def _check_work(
+        self, limiter: WorkLimiter, tenant: str, work: int, now: float, *, is_retry: bool
+    ) -> Failure | None:
         budget, weight = self._allocations.starting_work, self._get_weight(tenant)
-        total_work, shedding = (
-            parameters.MAX_STARTING_WORK - budget.free_amount,
-            self._work_shedding,
-        )
-        if self._limiter.is_limited(tenant, weight, total_work, now):
+        total_work = parameters.MAX_STARTING_WORK - budget.free_amount
+        if limiter is self._limiter:
+            total_work -= self._forwarded_work
+        if limiter.is_limited(tenant, weight, total_work, now):
             if not is_retry:
-                shedding.record_refusal(self._limiter.get_level(tenant, weight, now), now)
-            overload_s = shedding.get_duration_s(now)
+                limiter.shedding.record_refusal(limiter.get_level(tenant, weight, now), now)
+            overload_s = limiter.shedding.get_duration_s(now)
             return self._refuse_request(failures.ROUTER_BUSY, tenant, now, overload_s)
         if not budget.has_capacity(tenant, work):
             return self._refuse_request(failures.ROUTER_BUSY, tenant, now)
@@ -329,7 +344,8 @@ class AdmissionControl:
             return self._refuse_request(failures.ROUTER_BUSY, tenant, now)
         if not self._sheds_load:
             return None
-        if failure := self._check_work(tenant, compute_work(byte_count), now, is_retry=is_retry):
+        work = compute_work(byte_count)
+        if failure := self._check_work(self._limiter, tenant, work, now, is_retry=is_retry):
             return failure
         failure_count = allocations.search_throttle.count_failures(demand, now)
         if failure_count > MAX_FAILURE_COUNT:
@@ -368,17 +384,19 @@ class AdmissionControl:
         shares = self._counters.shares_by_model[model]
         return shares.is_above_share(tenant, pool.local.slot_count, self._get_weight, now, factor)
 
-    def _check_retry(self, tenant: str, model: str, now: float) -> Failure | None:
+    def _check_retry(
+        self, limiter: WorkLimiter, tenant: str, model: str, now: float
+    ) -> Failure | None:
         """Refuse a retry unless the router and the fleet have capacity to spare.
 
         A retry has missed the target, and must not take the place of a request that has not.
         """
-        work_level = self._limiter.get_level(tenant, self._get_weight(tenant), now)
+        work_level = limiter.get_level(tenant, self._get_weight(tenant), now)
         slots, factor = self._slot_sheddings.get(model), 1 - parameters.MAX_RESERVE_FRACTION
         if slots and slots.is_retry_displacing(self._get_slot_level(tenant, model), now):
             overload_s = slots.get_duration_s(now)
-        elif self._work_shedding.is_retry_displacing(work_level, now):
-            overload_s = self._work_shedding.get_duration_s(now)
+        elif limiter.shedding.is_retry_displacing(work_level, now):
+            overload_s = limiter.shedding.get_duration_s(now)
         elif self._allocations.refusals.is_overloaded(tenant, now) or (
             self._full_models.get(tenant) == model and self._lacks_slots(tenant, model, factor, now)
         ):

@@ -5,6 +5,7 @@ import math
 from collections.abc import Callable
 
 from hearthline.protocol import parameters
+from hearthline.router.admission.refusals import Shedding
 from hearthline.router.decay import DecayingSum, DecayingSums
 
 _IGNORED_WRITE_COUNT = 4
@@ -22,6 +23,9 @@ _SATURATED_LAG_RATIO = 4
 _FLOOR_DECAY_PER_S = 3.0
 _FLOOR_GROWTH_PER_S = 0.25
 """Relative changes of the floors, while the loop's lag is above that ratio and otherwise."""
+_IDLE_LAG_RATIO = 0.2
+_IDLE_CORE_FRACTION = 0.6
+"""A core below both has only stalled, and its floors return as fast as they fell."""
 
 
 class CommitLag:
@@ -68,12 +72,17 @@ class WorkLimiter:
     refused first until they are level. That is weighted max-min fairness, in constant time.
     """
 
-    def __init__(self, get_lag_ratios: Callable[[float], tuple[float, float]]) -> None:
+    def __init__(
+        self,
+        get_lag_ratios: Callable[[float], tuple[float, float]],
+        get_cpu_time: Callable[[], float] = float,
+    ) -> None:
         """`get_lag_ratios` returns the loop's and the commits' lags, divided by their targets."""
         self.is_lagging = False
         """True from a lag above `_START_LAG_RATIO` until the limit is out of reach again."""
         self.unparsed_work = 0
         """Admitted by its headers. Bodies may never arrive, so every update forgets it."""
+        self.shedding = Shedding()
         self._is_active = False
         self._limit = math.inf
         self._peak_work = 0
@@ -85,6 +94,8 @@ class WorkLimiter:
         """The factor on `MIN_STARTING_WORK` and `MIN_WORK_RATE`, which a slow core may not reach.
         """
         self._get_lag_ratios = get_lag_ratios
+        self._get_cpu_time = get_cpu_time
+        self._updated_cpu_s = 0.0
         self._levels = DecayingSums(_RATE_TIME_CONSTANT_S)
         """Each tenant's rate of work per unit of weight."""
         self._mean_level = 0.0
@@ -126,9 +137,16 @@ class WorkLimiter:
         self._mean_level += fraction * (level - self._mean_level)
 
     def _update_limit(self, now: float) -> None:
-        step_s, self._updated_at = min(now - self._updated_at, _MAX_STEP_S), now
+        elapsed_s, cpu_s = now - self._updated_at, self._get_cpu_time()
+        step_s, core_fraction = (
+            min(elapsed_s, _MAX_STEP_S),
+            (cpu_s - self._updated_cpu_s) / elapsed_s,
+        )
+        self._updated_at, self._updated_cpu_s = now, cpu_s
         lag_ratio = max(lag_ratios := self._get_lag_ratios(now))
         gain = -_FLOOR_DECAY_PER_S if lag_ratios[0] > _SATURATED_LAG_RATIO else _FLOOR_GROWTH_PER_S
+        if lag_ratios[0] < _IDLE_LAG_RATIO and core_fraction < _IDLE_CORE_FRACTION:
+            gain = _FLOOR_DECAY_PER_S
         scale = self._floor_scale * math.exp(gain * step_s)
         self._floor_scale = scale = min(max(_MIN_FLOOR_SCALE, scale), 1.0)
         is_counted = self.is_lagging or lag_ratio > _START_LAG_RATIO

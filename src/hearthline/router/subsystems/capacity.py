@@ -43,7 +43,7 @@ class Capacity:
             self.commit_lag,
             tenants.get_weight,
             self._has_fixed_metro,
-            runtime.rng,
+            runtime,
             sheds_load=self.placer.sheds_load,
         )
         self.blame = Blame(fleet, self.admission)
