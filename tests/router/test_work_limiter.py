@@ -18,3 +18,15 @@ def test_saturated_router_keeps_shedding_while_it_admits_nothing(is_journal_down
         if now < 5 or not is_journal_down:
             limiter.record_work(tenant, 1, 1.0, now)
     assert limited_count > 1000
+
+
+@pytest.mark.parametrize(("core_fraction", "is_limited"), [(0.3, False), (0.9, True)])
+def test_floor_returns_soon_after_a_stall_of_an_idle_core(core_fraction, is_limited):
+    """An entry has 19 requests in flight at 75 a second, and its machine stalls until 3 s."""
+    now = 0.0
+    limiter = WorkLimiter(lambda now: (10.0 * (2 < now < 3), 0.0), lambda: core_fraction * now)
+    for step in range(270):
+        now = step / 75
+        result = limiter.is_limited("tenant", 1.0, 19, now)
+        limiter.record_work("tenant", 1, 1.0, now)
+    assert result == is_limited

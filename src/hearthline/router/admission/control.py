@@ -99,7 +99,6 @@ class AdmissionControl:
         self._other_work_times: dict[str, float] = {}
         """When each of those tenants last sent flex work, or named another model."""
         self._doubtful_budget = TokenBucket()
-        self._outage_shedding = Shedding()
         self._slot_sheddings = defaultdict[str, Shedding](Shedding)
         """By model."""
 
@@ -117,14 +116,14 @@ class AdmissionControl:
         allocations, work = self._allocations, compute_work(byte_count)
         limiter = self._entry_limiter if may_forward else self._limiter
         if outage and not may_forward and not self._take_doubtful_budget(work, now):
-            return self._refuse_for_outage(outage, now)
+            return self._refuse_for_outage(limiter, outage, now)
         if tenant in allocations.flex_memory.amounts and not (
             limiter.is_lagging and allocations.refusals.is_overloaded(tenant, now)
         ):
             return None  # Only the body shows whether this is more flex work, which waits instead.
         has_stalled = self._fleet.loop_lag.get_stall_s(now) > TARGET_FIRST_TOKEN_S
         if has_stalled and not self._take_doubtful_budget(work, now):
-            return self._refuse_for_outage(failures.ROUTER_STALLED, now)
+            return self._refuse_for_outage(limiter, failures.ROUTER_STALLED, now)
         model = "" if may_forward else self._full_models.get(tenant, "")
         if is_retry and (failure := self._check_retry(limiter, tenant, model, now)):
             return failure
@@ -427,9 +426,9 @@ class AdmissionControl:
             self._commit_lag.get_lag_s(now) / parameters.TARGET_COMMIT_LAG_S,
         )
 
-    def _refuse_for_outage(self, failure: Failure, now: float) -> Failure:
-        self._outage_shedding.record_refusal(0.0, now)
-        delay_s = compute_retry_after_s(self._outage_shedding.get_duration_s(now))
+    def _refuse_for_outage(self, limiter: WorkLimiter, failure: Failure, now: float) -> Failure:
+        limiter.shedding.record_outage(now - self._fleet.loop_lag.get_stall_s(now), now)
+        delay_s = compute_retry_after_s(limiter.shedding.get_duration_s(now))
         return replace(failure, retry_after_ms=self._draw_delay_ms(delay_s))
 
     def _refuse_for_share(self, tenant: str, model: str, now: float, *, is_retry: bool) -> Failure:

@@ -101,15 +101,21 @@ class Shedding:
     """
 
     def __init__(self) -> None:
-        self._first_at = self._last_at = -math.inf
+        self._first_at = self._last_at = self._level_at = -math.inf
         self._fair_level = 0.0
-        """The mean level of the refused tenants."""
+        """The mean level of the refused tenants, of which the last was refused at `_level_at`."""
 
     def record_refusal(self, level: float, now: float) -> None:
-        if now >= self._last_at + _RUN_GAP_S:
-            self._first_at, self._fair_level = now, level
+        gain = _LEVEL_GAIN if now < self._level_at + _RUN_GAP_S else 1.0
+        self._fair_level += gain * (level - self._fair_level)
+        self._level_at = now
+        self.record_outage(now, now)
+
+    def record_outage(self, started_at: float, now: float) -> None:
+        """Extend the run by a time in which nothing was admitted, whose calls will all return."""
+        is_continued = started_at < self._last_at + _RUN_GAP_S
+        self._first_at = min(self._first_at, started_at) if is_continued else started_at
         self._last_at = now
-        self._fair_level += _LEVEL_GAIN * (level - self._fair_level)
 
     def get_duration_s(self, now: float) -> float:
         """Return 0 if the run has ended."""
@@ -117,7 +123,7 @@ class Shedding:
 
     def is_retry_displacing(self, level: float, now: float) -> bool:
         """Return whether a retry would take the place of a similar tenant's first attempt."""
-        is_lasting = self.get_duration_s(now) > _MIN_LASTING_RUN_S
+        is_lasting = self._first_at + _MIN_LASTING_RUN_S < now < self._level_at + _RUN_GAP_S
         return is_lasting and _RETRY_LEVEL_FACTOR * level > self._fair_level
 
 

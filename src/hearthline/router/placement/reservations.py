@@ -30,6 +30,7 @@ class Reservation:
 
     __slots__ = (
         "_owner",
+        "answered_at",
         "cost",
         "due_at",
         "first_token_s",
@@ -39,6 +40,7 @@ class Reservation:
         "offered_at",
         "pull",
         "sent_at",
+        "sent_rtt_s",
     )
 
     is_urgent = True
@@ -47,7 +49,8 @@ class Reservation:
         """The caller sends the `Reserve` with `handle`."""
         self.gpu = gpu
         self.handle = gpu.node.start_probe(now)
-        self.sent_at = self.offered_at = now
+        self.sent_at = self.offered_at = self.answered_at = now
+        self.sent_rtt_s = gpu.node.health.rtt_s
         self.due_at = due_at
         """The time of the first token that the node was asked for."""
         self.cost = 0.0

@@ -151,7 +151,8 @@ class Search:
 
         Return whether the search is still running.
         """
-        reservation.is_answered = True
+        if not reservation.is_answered:
+            reservation.is_answered, reservation.answered_at = True, self._environment.get_time()
         if not self._has_reply and reservation.gpu.node.is_open:
             self._has_reply = True
             self._follow_slow_links(reservation)

@@ -6,7 +6,7 @@ late request is refused, and one that is running is not.
 """
 
 from hearthline.protocol.errors import Failure
-from hearthline.protocol.parameters import TARGET_FIRST_TOKEN_S
+from hearthline.protocol.parameters import DELIVERY_MARGIN_S, TARGET_FIRST_TOKEN_S
 from hearthline.router import failures
 from hearthline.router.placement.demand import Demand
 from hearthline.router.placement.reservations import Reservation
@@ -21,15 +21,20 @@ _CLAIM_SLACK_SHARE = 1 / 3
 _MAX_CLAIM_WAIT_S = 0.15
 
 
-def plan_first_grant(offer: Reservation, demand: Demand, now: float) -> tuple[float, int | None]:
-    """Return the router's last time to send the grant, and `Grant.max_overrun_ms`."""
+def plan_first_grant(
+    offer: Reservation, demand: Demand, stall_s: float, now: float
+) -> tuple[float, int]:
+    """Return the router's last time to send the grant, and `Grant.max_overrun_ms`.
+
+    A node counts from its read of the reservation, which may be as late as its first reply.
+    `stall_s` is the part of that reply's delay that this router may have caused.
+    """
     late_at = demand.deadline_at + _TOLERATED_LATENESS_S
     send_by = late_at - max(demand.backlog_wait_s, offer.predict_first_token(now) - now)
-    health = offer.gpu.node.health
-    if health.is_gray:
-        return send_by, None  # After a retransmission, a move would start even later.
+    read_delay_s = offer.answered_at - offer.sent_at - stall_s - DELIVERY_MARGIN_S
     reject_at = late_at - demand.backlog_wait_s + _NODE_MARGIN_S
-    return send_by, round(1000 * (reject_at - offer.due_at + 2 * health.rtt_s))
+    overrun_s = reject_at - offer.due_at + 2 * offer.sent_rtt_s - max(0.0, read_delay_s)
+    return send_by, round(1000 * overrun_s)
 
 
 def get_refusal_time(demand: Demand) -> float:

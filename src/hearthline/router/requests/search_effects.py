@@ -141,7 +141,8 @@ class SearchEffects:
             if is_first:
                 self._record_deadline(demand)
             if is_first and dependencies.placer.sheds_load:
-                send_by, self.max_overrun_ms = plan_first_grant(offer, demand, now)
+                stall_s = dependencies.fleet.loop_lag.get_stall_s(now)
+                send_by, self.max_overrun_ms = plan_first_grant(offer, demand, stall_s, now)
             node_id, journal_time_s = offer.gpu.node.node_id, dependencies.journal.state.time_s
             times = (-math.inf, -math.inf)
             if state.policy.is_keyed:

@@ -1,0 +1,127 @@
+"""Overloads from many tenants whose SDKs retry, also on routers whose work takes CPU time."""
+
+import asyncio
+import random
+
+import pytest
+from msgspec.structs import replace
+
+from hearthline.protocol.messages import Pull
+from hearthline.testbed.faults import FaultRunner
+from hearthline.testbed.outcomes import get_status, is_clean_800
+from hearthline.testbed.plan import build_plan
+from hearthline.testbed.scenario import Event, GpuClass, Links, Metro, Scenario
+from hearthline.testbed.simulator.cluster import SimulatedCluster
+from hearthline.testbed.simulator.configs import SimulationSettings
+from tests.support.simulation.forwarding import set_weights
+from tests.support.simulator import METRO, create_cluster, create_request, run_requests
+
+FAST_GPUS = (GpuClass("fast", 1, 64, 1_000_000, 100, 0.0, 50, 1),)
+SLOW_GPUS = (GpuClass("slow", 1, 8, 8000, 40, 0.05, 50, 40),)
+
+
+def create_spike(rate_per_s, duration_s, *, max_retries=2, **sizes):
+    """Return the requests of 1,800 tenants whose rates follow Zipf's law."""
+    rng, ranks = random.Random(1), range(1, 1801)
+    tenants = rng.choices(ranks, [1 / rank for rank in ranks], k=rate_per_s * duration_s)
+    requests = [create_request(i, 1000 * i / rate_per_s, **sizes) for i in range(len(tenants))]
+    return [
+        replace(each, row=replace(each.row, tenant=f"t{rank}"), max_retries=max_retries)
+        for each, rank in zip(requests, tenants, strict=True)
+    ]
+
+
+def replay_requests(requests, settings, prepare=None, **scenario_fields):
+    """Return the records of each second's requests."""
+    scenario = Scenario(duration_s=30, links=Links(rtt_ms=20), **scenario_fields)
+    cluster = SimulatedCluster(build_plan(scenario), settings, {r.row.tenant: 0 for r in requests})
+
+    async def replay():
+        await cluster.wait_until_ready()
+        if prepare:
+            await prepare(cluster)
+        started_at = cluster.runtime.get_wall_time()
+        faults = FaultRunner(cluster.plan, cluster, cluster.runtime.get_wall_time)
+        replaying = cluster.create_client().replay(requests, started_at)
+        return started_at, (await asyncio.gather(replaying, faults.run(started_at)))[0]
+
+    started_at, records = cluster.scheduler.run(replay())
+    seconds = [[] for _ in range(30)]
+    for record in records:
+        seconds[int(record.scheduled_at - started_at)].append(record)
+    return seconds
+
+
+def compute_goodput_per_s(seconds):
+    return sum(is_clean_800(record) for records in seconds for record in records) / len(seconds)
+
+
+@pytest.mark.parametrize("role", ["journal", "router"])
+def test_saturated_router_recovers_from_a_pause(role):
+    """K1404. The core could serve about 80 requests a second, or parse 200."""
+    seconds = replay_requests(
+        create_spike(200, 14, output_tokens=5, prompt_tokens=7000),
+        SimulationSettings(router_cpu_speed=0.2),
+        gpu_classes=FAST_GPUS,
+        metros=(Metro(METRO, nodes=4, routers=1),),
+        events=(Event(2, "pause", role=role, share=1, for_s=5),),
+    )
+    assert compute_goodput_per_s(seconds[10:14]) >= 30
+
+
+def test_retries_of_many_small_tenants_displace_few_first_attempts():
+    def measure_goodput_per_s(max_retries):
+        seconds = replay_requests(
+            create_spike(200, 12, max_retries=max_retries, output_tokens=60, prompt_tokens=50),
+            SimulationSettings(),
+            gpu_classes=SLOW_GPUS,
+            metros=(Metro(METRO, nodes=12, routers=2),),
+        )
+        return compute_goodput_per_s(seconds[4:12])
+
+    assert measure_goodput_per_s(max_retries=2) >= 0.9 * measure_goodput_per_s(max_retries=0)
+
+
+def test_router_without_its_journal_forwards_every_request():
+    """K1564. The writes that wait for the journal made it limit the forwarded work too."""
+
+    async def use_both_metros(cluster):
+        await set_weights(cluster, **{METRO: 1.0, "east": 1.0})
+        await asyncio.sleep(3)
+
+    requests = [create_request(i, 5 * i, output_tokens=100) for i in range(1400)]
+    seconds = replay_requests(
+        requests,
+        SimulationSettings(),
+        use_both_metros,
+        gpu_classes=FAST_GPUS,
+        metros=(
+            Metro(METRO, nodes=6, routers=1),
+            Metro("east", nodes=6, routers=1, backbone_rtt_ms=150),
+        ),
+        forwarding=True,
+        events=(Event(2, "kill", metro=METRO, role="journal", share=1, for_s=6),),
+    )
+    assert {get_status(record) for records in seconds[5:7] for record in records} == {"completed"}
+
+
+@pytest.mark.parametrize(("rtt_ms", "pause_s"), [(30, 0.92), (200, 1.5)])
+def test_agent_that_reads_late_starts_no_attempt_late(rtt_ms, pause_s):
+    """K1900. The agent is paused before it reads the reservation, and again before the grant."""
+    metros, links = (Metro(METRO, nodes=1, routers=1),), Links(rtt_ms=rtt_ms)
+    cluster = create_cluster(gpu_classes=FAST_GPUS, metros=metros, links=links)
+    (agent,), has_pulled = cluster.agents.values(), asyncio.Event()
+    cluster.fabric.observers.append(lambda _, message: type(message) is Pull and has_pulled.set())
+
+    async def pause_agent_twice():
+        agent.pause()
+        await asyncio.sleep(0.13)
+        agent.resume()
+        await has_pulled.wait()
+        agent.pause()
+        await asyncio.sleep(pause_s)
+        agent.resume()
+
+    run = run_requests(cluster, [create_request()], pause_agent_twice)
+    assert (run.violations, run.leaks) == ([], {})
+    assert get_status(run.history.requests[0]) == "completed"
