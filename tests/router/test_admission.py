@@ -236,6 +236,16 @@ def test_hedges_are_limited_to_five_percent_of_accepted_requests():
     assert 50 <= hedge_count <= 51
 
 
+@pytest.mark.parametrize(("rate_per_s", "expected_count"), [(200, 50), (1000, 10)])
+def test_few_bodies_are_read_for_their_keys_in_a_flood_of_many_tenants(rate_per_s, expected_count):
+    now, read_count = 0.0, 0
+    budget = LookupBudget(Runtime(get_time=lambda: now))
+    for index in range(5 * rate_per_s):
+        now = index / rate_per_s
+        read_count += budget.take_reading_budget(f"t{index}", 100, is_retry=True) and now >= 4
+    assert read_count == pytest.approx(expected_count, abs=1)
+
+
 def test_flood_of_keyed_requests_leaves_lookups_for_retries_and_other_tenants():
     now, read_count = 0.0, 0
     budget = LookupBudget(Runtime(get_time=lambda: now))

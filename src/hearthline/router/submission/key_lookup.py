@@ -24,6 +24,8 @@ Without it, a flood of refusals would load the journal.
 _LOOKUP_BURST = 200
 _FLOOD_RATE_PER_S = 5 * MAX_LOOKUPS_PER_S
 """A tenant with more keyed refusals would find few of its repeats, and leave others no lookup."""
+_FLOOD_COST_FACTOR = 5
+"""If all tenants together send that many, the full budget would find few repeats at a high cost."""
 _MAX_READ_BYTES_PER_S = 1 << 20
 """The limit on reading the bodies of keyed requests that their headers alone would have refused."""
 _LEAD_S = 0.3
@@ -48,6 +50,7 @@ class LookupBudget:
         self._budget = TokenBucket()
         self._reading_budget = TokenBucket()
         self._refusal_rates = DecayingSums(1.0)
+        self._reading_demand = DecayingSum(1.0)
         self._lookup_rate = DecayingSum(1.0)
 
     @property
@@ -59,6 +62,8 @@ class LookupBudget:
         if not is_retry and self._refusal_rates.add_amount(tenant, 1, now) > _FLOOD_RATE_PER_S:
             return False
         cost_s = max(byte_count / _MAX_READ_BYTES_PER_S, 1 / MAX_LOOKUPS_PER_S)
+        if self._reading_demand.add_amount(1, now) > _FLOOD_RATE_PER_S:
+            cost_s = max(cost_s, _FLOOD_COST_FACTOR / MAX_LOOKUPS_PER_S)
         return self._reading_budget.take_token(1, 5, now, cost_s)
 
     def take_budget(self) -> bool:
