@@ -37,7 +37,7 @@ class Cpu:
         self._free_at = max(self._free_at, self._scheduler.now) + duration_s
 
     def take_turn(self, handle: "Handle") -> bool:
-        """Return whether `handle` may run now. Otherwise the scheduler gets it again in its turn."""
+        """Return whether `handle` may run now. If not, the scheduler gets it again later."""
         if handle is self._due_handle:
             self._due_handle = None
         elif self._queue or self._free_at > self._scheduler.now:
