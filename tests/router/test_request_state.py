@@ -81,7 +81,7 @@ def test_commit_overlaps_the_prefill_and_precedes_the_relay():
 
 def test_keyed_request_is_committed_before_its_grant():
     state = create_state(is_keyed=True)
-    assert feed_events(state, events.Offered("a", 1)) == []
+    assert feed_events(state, events.Offered("a", 1)) == ["FlushKeyCheck"]
     assert feed_events(state, events.KeyChecked(may_grant_early=False)) == ["CreateRecord"]
     assert feed_events(state, events.Committed(1)) == ["SendGrant"]
 

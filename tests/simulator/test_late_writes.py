@@ -65,8 +65,8 @@ def test_late_creation_of_a_repeat_does_not_run_once_the_claim_is_archived(monke
     cluster, journal, first, second = create_small_cluster()
     audit = Audit(cluster)
 
-    async def miss_claim(key_hash):
-        return True
+    async def miss_claim(key_hashes):
+        return key_hashes
 
     async def miss_arrival(*arguments):
         return None
@@ -74,7 +74,7 @@ def test_late_creation_of_a_repeat_does_not_run_once_the_claim_is_archived(monke
     async def repeat_key():
         await cluster.wait_until_ready()
         await asyncio.sleep(2)
-        monkeypatch.setattr(second.router.claims, "is_probably_free", miss_claim)
+        monkeypatch.setattr(second.router.claims, "select_probably_free", miss_claim)
         monkeypatch.setattr(KeyArrivals, "register_key", miss_arrival)
         with journal.hold_copies():
             await asyncio.gather(

@@ -1,6 +1,6 @@
 """One metro's claims: at most one for each key, in its journal or behind the journal's filter."""
 
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Sequence
 from dataclasses import dataclass
 from operator import attrgetter
 
@@ -172,15 +172,20 @@ class ClaimTable:
         conditions = [(key, ABSENT), (keys.CLAIM_STATE, entry.revision), journal_state.epoch]
         return ClaimSlot(None, state, journal_state.time_s, key, conditions, False, digest)
 
-    async def is_probably_free(self, key_hash: bytes) -> bool:
+    async def select_probably_free(self, key_hashes: Sequence[bytes]) -> list[bytes]:
         """Ask one replica, which may lack the latest claims, but answers in spite of slow disks."""
         if not self.state:
-            return False
-        digest = self.state.homes.compute_digest(key_hash)
-        key, bucket_key = get_claim_key(digest), archive.get_bucket_key(digest)
-        result = await self._store.transact(Transaction(reads=[key, bucket_key], may_be_stale=True))
-        is_archived = archive.may_be_archived(result.find_entry(bucket_key), digest)
-        return not (is_archived or result.find_entry(key))
+            return []
+        digests = list(map(self.state.homes.compute_digest, key_hashes))
+        reads = [*map(get_claim_key, digests), *map(archive.get_bucket_key, digests)]
+        result = await self._store.transact(Transaction(reads=reads, may_be_stale=True))
+        found = {entry.key: entry for entry in result.entries}
+        return [
+            key_hash
+            for index, (key_hash, digest) in enumerate(zip(key_hashes, digests, strict=True))
+            if reads[index] not in found
+            and not archive.may_be_archived(found.get(reads[len(digests) + index]), digest)
+        ]
 
     async def read_slot(
         self,

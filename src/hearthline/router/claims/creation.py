@@ -14,18 +14,12 @@ from hearthline.journal.requests import (
     VersionedRecord,
 )
 from hearthline.protocol.errors import RequestError
-from hearthline.router.claims.arrivals import KeyArrivals
+from hearthline.router.claims.checks import CHECK_TIMEOUT_S, KeyChecks
 from hearthline.router.claims.voting import KeyAddress, Voting
 from hearthline.router.requests import events
 from hearthline.runtime import Runtime
 from hearthline.store.interface import QueueTimeoutError, StoreUnavailableError
 
-_CHECK_TIMEOUT_S = 0.25
-_REGISTRATION_TIMEOUT_S = 0.05
-"""About a search's time. If another router is slower, the commit starts, without an early grant."""
-_HEAD_START_S = 0.15
-"""The lead of the first of concurrent calls, which may be granted early and so should commit first.
-"""
 _WITHDRAWAL_TIMEOUT_S = 1.0
 
 
@@ -43,7 +37,7 @@ class NewClaim:
         runtime: Runtime,
         table: ClaimTable,
         voting: Voting,
-        arrivals: KeyArrivals,
+        checks: KeyChecks,
         key: KeyAddress,
         body_hash: bytes,
         retention_s: float,
@@ -66,7 +60,7 @@ class NewClaim:
         self._runtime = runtime
         self._table = table
         self._voting = voting
-        self._arrivals = arrivals
+        self._checks = checks
         self._key = key
         self._replaced_ids = replaced_ids
         self._due_at = due_at
@@ -84,31 +78,22 @@ class NewClaim:
         return self._voting.estimate_delay_s(self._key)
 
     def start_check(self, handle_result: Callable[[bool], None]) -> None:
-        async def check_key() -> None:
-            is_probably_new = False
-            with contextlib.suppress(StoreUnavailableError, TimeoutError):
-                async with asyncio.timeout(_CHECK_TIMEOUT_S):
-                    arrival = self._runtime.spawn_task(self._arrivals.register_key(self.key_hash))
-                    slot = self._table.assume_free_slot(self.key_hash)
-                    is_free = await self._table.is_probably_free(self.key_hash)
-                    if is_free and not arrival.done():
-                        await asyncio.wait([arrival], timeout=_REGISTRATION_TIMEOUT_S)
-                    first_age_s = arrival.result() if arrival.done() else None
-                    if is_free and first_age_s is not None:
-                        await asyncio.sleep(_HEAD_START_S - first_age_s)
-                    elif is_free:
-                        is_probably_new, self._assumed_slot = arrival.done(), slot
+        def record_result(is_probably_new: bool, slot: ClaimSlot | None) -> None:
+            self._assumed_slot = slot
             handle_result(is_probably_new)
 
         if not self._is_retry:
-            self._runtime.spawn_task(check_key())
+            self._checks.start_check(self.key_hash, record_result)
         elif not self._replaced_ids and self._voting.has_other_voters(self._key):
             self._vote_lookup = self._runtime.spawn_task(self._find_earlier_vote())
+
+    def flush_check(self) -> None:
+        self._checks.flush_check(self.key_hash)
 
     async def _find_earlier_vote(self) -> None:
         """The first call may run in another metro, and its retry would then prefill beside it."""
         with contextlib.suppress(RequestError, TimeoutError):
-            async with asyncio.timeout(_CHECK_TIMEOUT_S):
+            async with asyncio.timeout(CHECK_TIMEOUT_S):
                 vote = await self._voting.resolve_key(self._key, None, ())
                 self.earlier_vote = vote if vote.claim else None
 

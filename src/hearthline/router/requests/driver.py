@@ -301,6 +301,7 @@ _EFFECT_HANDLERS: dict[
     events.TakeHedge: (_ATTEMPTS, AttemptEffects.take_hedge),
     events.DropAttempt: (_ATTEMPTS, AttemptEffects.drop_attempt),
     events.StopAttempt: (_ATTEMPTS, AttemptEffects.stop_attempt),
+    events.FlushKeyCheck: (_JOURNAL, JournalEffects.flush_key_check),
     events.CheckJournal: (_JOURNAL, JournalEffects.check_journal),
     events.CreateRecord: (_JOURNAL, JournalEffects.create_record),
     events.UpdateRecord: (_JOURNAL, JournalEffects.update_record),

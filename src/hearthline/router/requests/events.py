@@ -257,6 +257,10 @@ class CheckOtherNodes(_Value, frozen=True):
     """Look for a usable node that has not refused the request. Answered by `OtherNodeSeen`."""
 
 
+class FlushKeyCheck(_Value, frozen=True):
+    """An offer waits for `KeyChecked`, so the key's read must not wait for other keys."""
+
+
 class CheckJournal(_Value, frozen=True):
     """Check that the journal is available and has space for the tenant.
 
@@ -361,6 +365,7 @@ class Close(_Value, frozen=True):
 Effect: TypeAlias = (
     StartSearch
     | CheckOtherNodes
+    | FlushKeyCheck
     | CheckJournal
     | TakeHedge
     | SendGrant

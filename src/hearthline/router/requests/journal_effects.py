@@ -47,6 +47,9 @@ class KeyedCreation(Protocol):
     def start_check(self, handle_result: Callable[[bool], None]) -> None:
         """During the search, find out whether the key is probably new. Report that once, later."""
 
+    def flush_check(self) -> None:
+        """Stop delaying the check for the sake of a larger batch."""
+
     async def commit_record(
         self, request_id: str, create: Callable[[ClaimWrite], Awaitable[VersionedRecord]]
     ) -> VersionedRecord:
@@ -110,6 +113,10 @@ class JournalEffects:
         space, tenant = self.context.dependencies.journal.space, self.context.work.info.tenant
         space.add_prompt_bytes(tenant, size_bytes - self._work_bytes, is_adopted=self._was_claimed)
         self._work_bytes = size_bytes
+
+    def flush_key_check(self, effect: events.FlushKeyCheck, now: float) -> None:
+        assert self._creation, "FlushKeyCheck without an idempotency key"
+        self._creation.flush_check()
 
     def check_journal(self, effect: events.CheckJournal, now: float) -> None:
         context, dependencies = self.context, self.context.dependencies

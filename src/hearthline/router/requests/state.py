@@ -269,7 +269,7 @@ def _accept_offer(state: RequestState, offer: events.Offered, now: float) -> Eff
     is_commit_first = state.policy.commit_order is CommitOrder.BEFORE_GRANT
     if is_commit_first and state.may_grant_early is None:
         state.held_offer = offer
-        return ()
+        return [events.FlushKeyCheck()]
     send_by, commit_due_at = offer.send_by, max(offer.send_by, offer.refuse_at)
     if is_commit_first and (now > send_by or state.is_grant_held or not state.may_grant_early):
         state.may_grant_early, send_by = False, commit_due_at

@@ -14,7 +14,7 @@ from hearthline.protocol.request_ids import parse_metro
 from hearthline.registry.key_proofs import KeyProof
 from hearthline.registry.routing import Routing
 from hearthline.router import failures
-from hearthline.router.claims.arrivals import KeyArrivals
+from hearthline.router.claims.checks import KeyChecks
 from hearthline.router.claims.creation import NewClaim
 from hearthline.router.claims.voting import KeyAddress, Voting
 from hearthline.router.lookup.reader import RequestReader
@@ -41,7 +41,7 @@ class Repeats:
         reader: RequestReader,
         table: ClaimTable,
         voting: Voting,
-        arrivals: KeyArrivals,
+        checks: KeyChecks,
         get_routing: Callable[[], Routing | None],
     ) -> None:
         self.lookup_budget = LookupBudget(dependencies.runtime)
@@ -51,7 +51,7 @@ class Repeats:
         self._reader = reader
         self._table = table
         self._voting = voting
-        self._arrivals = arrivals
+        self._checks = checks
         self._get_routing = get_routing
         self._journal = dependencies.journal
 
@@ -69,7 +69,7 @@ class Repeats:
             self._runtime,
             self._table,
             self._voting,
-            self._arrivals,
+            self._checks,
             key,
             body_hash,
             retention_s,

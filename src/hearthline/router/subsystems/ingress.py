@@ -6,6 +6,7 @@ from hearthline.claims.table import ClaimTable
 from hearthline.router.billing.metering import Metering
 from hearthline.router.billing.removed_metros import RemovedMetros
 from hearthline.router.claims.arrivals import KeyArrivals
+from hearthline.router.claims.checks import KeyChecks
 from hearthline.router.claims.maintenance import ClaimMaintenance
 from hearthline.router.claims.voting import Voting
 from hearthline.router.forwarding.forwarder import Forwarder
@@ -104,8 +105,8 @@ class Ingress:
             get_routing,
             list_metro_names,
         )
-        arrivals = KeyArrivals(runtime, membership, peers)
-        repeats = Repeats(dependencies, reader, self.claims, self._voting, arrivals, get_routing)
+        checks = KeyChecks(runtime, self.claims, KeyArrivals(runtime, membership, peers))
+        repeats = Repeats(dependencies, reader, self.claims, self._voting, checks, get_routing)
         self.local_submitter = local = LocalSubmitter(
             dependencies, requests, reader, capacity.catalogue, repeats
         )
