@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import gc
 import weakref
+from types import SimpleNamespace
 
 import pytest
 
@@ -14,6 +15,7 @@ from hearthline.store.commit_queue import (
 )
 from hearthline.store.commit_scheduler import CommitScheduler
 from hearthline.store.interface import PRESENT, Result, StoreUnavailableError, Transaction
+from hearthline.store.operations import start_operation
 from tests.support.waiting import wait_for_result
 
 HOUR_S = 3600.0
@@ -35,6 +37,43 @@ async def test_delayed_transaction_joins_the_next_urgent_one_unless_the_queue_wa
     assert await queue.submit(Transaction()) == await delayed
     await queue.submit(Transaction(max_delay_s=0.01))
     assert batch_sizes == [1, 2, 1]
+
+
+async def test_operations_build_their_transactions_when_their_batch_starts():
+    queue = create_queue(batch_sizes := [])
+    store = SimpleNamespace(transact=queue.submit, call_before_batch=queue.call_before_batch)
+    built = []
+
+    def write_value(value):
+        built.append(value)
+        if value == "invalid":
+            raise ValueError(value)
+        return (yield Transaction(max_delay_s=HOUR_S)).revision
+
+    assert await start_operation(store, write_value("idle"), HOUR_S) == 1
+    invalid, delayed = (start_operation(store, write_value(e), HOUR_S) for e in ("invalid", "a"))
+    await asyncio.sleep(0.01)
+    assert built == ["idle"]
+    assert await start_operation(store, write_value("b"), 0.02) == await delayed == 2
+    assert isinstance(invalid.exception(), ValueError) and batch_sizes == [1, 2]
+    closed = start_operation(store, write_value("closed"), HOUR_S)
+    await queue.close()
+    assert isinstance(closed.exception(), StoreUnavailableError)
+
+
+async def test_transaction_is_built_at_once_behind_a_stalled_batch():
+    is_released, built = asyncio.Event(), []
+
+    async def commit_batch(batch):
+        await is_released.wait()
+        return [Result(True, 1)]
+
+    queue = CommitQueue(commit_batch, lambda: HOUR_S)
+    stalled = queue.submit(Transaction())
+    queue.call_before_batch(lambda: built.append(True), HOUR_S)
+    assert built
+    is_released.set()
+    await stalled
 
 
 async def test_writes_to_one_key_commit_in_separate_batches_and_in_order():

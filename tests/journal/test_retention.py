@@ -37,7 +37,7 @@ class ObservedStore:
 
     def __init__(self, store):
         self.visited_counts = []
-        self.get_status = store.get_status
+        self.get_status, self.call_before_batch = store.get_status, store.call_before_batch
         self._store = store
         self._keys = set()
 

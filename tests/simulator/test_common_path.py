@@ -2,8 +2,12 @@
 
 import asyncio
 from collections import Counter
+from statistics import fmean
 from unittest.mock import patch
 
+from hearthline.journal import outcomes
+from hearthline.router.claims import checks
+from hearthline.router.requests import writer
 from tests.support.journal_simulation import run_script
 from tests.support.simulation.limits import create_metro
 from tests.support.simulator import submit_request
@@ -31,3 +35,53 @@ def test_stream_spawns_no_task():
         assert counts.total() < STREAM_COUNT / 2, counts
 
     run_script(cluster, run_steps)
+
+
+def run_keyed_streams(count, interval_s):
+    """Return the mean time to the first token, and the number of reads that checked keys."""
+    cluster = create_metro(16, 1)
+    ((router_id, router),) = cluster.routers.items()
+
+    async def submit_after_delay(index):
+        await asyncio.sleep(interval_s * index)
+        return await submit_request(cluster, router_id, 30, idempotency_key=str(index))
+
+    async def run_steps():
+        await asyncio.sleep(2)
+        table = router.router.claims
+        with patch.object(table, "select_probably_free", wraps=table.select_probably_free) as spy:
+            records = await asyncio.gather(*map(submit_after_delay, range(count)))
+        calls = [record.calls[0] for record in records]
+        assert {call.result for call in calls} == {"completed"}
+        results.extend((fmean(c.first_token_at - c.started_at for c in calls), spy.call_count))
+
+    results = []
+    run_script(cluster, run_steps)
+    return results
+
+
+def test_keys_share_a_read_without_waiting_for_its_interval(monkeypatch):
+    monkeypatch.setattr(checks, "READ_INTERVAL_S", 0.0)
+    unshared_first_token_s, unshared_count = run_keyed_streams(40, 0.005)
+    monkeypatch.setattr(checks, "READ_INTERVAL_S", 0.2)
+    first_token_s, read_count = run_keyed_streams(40, 0.005)
+    assert read_count < unshared_count / 2
+    assert first_token_s < unshared_first_token_s + 0.01
+
+
+def test_outcome_that_cannot_be_encoded_becomes_an_explicit_failure(monkeypatch):
+    cluster, encode_outcome = create_metro(16, 1), outcomes.encode_outcome
+
+    def encode_only_failure(outcome, *arguments):
+        if not outcome.failure:
+            raise OverflowError("planted")
+        return encode_outcome(outcome, *arguments)
+
+    async def run_steps():
+        record = await submit_request(cluster, next(iter(cluster.routers)), 30)
+        assert record.calls[0].error_code == "internal_error"
+
+    monkeypatch.setattr(outcomes, "encode_outcome", encode_only_failure)
+    with patch.object(writer._logger, "error") as log_error:
+        run_script(cluster, run_steps)
+    log_error.assert_called_once()

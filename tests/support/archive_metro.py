@@ -43,6 +43,9 @@ class Client(MemoryObjectStore):
         super().__init__(metro.objects)
         self._metro, self._fault_probability, self._database = metro, fault_probability, database
 
+    def call_before_batch(self, callback, max_delay_s):
+        callback()
+
     async def transact(self, transaction):
         def apply():
             return (self._database or self._metro.database).apply_transaction(transaction)

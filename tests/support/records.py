@@ -35,7 +35,7 @@ class DelayingStore:
 
     def __init__(self, store, rng):
         self._store, self._rng, self.objects = store, rng, get_objects(store)
-        self.get_status = store.get_status
+        self.get_status, self.call_before_batch = store.get_status, store.call_before_batch
 
     async def transact(self, transaction):
         for _ in range(self._rng.randrange(4)):

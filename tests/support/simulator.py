@@ -135,6 +135,9 @@ class MemoryStore:
         database.quota_bytes = quota_bytes
         return cls(database)
 
+    def call_before_batch(self, callback, max_delay_s):
+        callback()
+
     async def transact(self, transaction):
         await asyncio.sleep(0)
         if self._database is None:

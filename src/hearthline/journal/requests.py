@@ -9,7 +9,7 @@
 
 Any method may fail with `StoreUnavailableError`, after which its write may still commit. Repeating
 the call with the same arguments settles that, because each method recognizes its own earlier write.
-The methods that return a future start at once, and use no task.
+The methods that return a future need no `await` to start, and use no task.
 """
 
 import asyncio
@@ -114,7 +114,7 @@ class RequestJournal(OutcomeStore):
         elsewhere meanwhile, and its outcome outlasts only the epochs that precede it.
         """
         operation = self._create_request(work, record, max_delay_s, claim, epoch)
-        return start_operation(self._store, operation)
+        return start_operation(self._store, operation, max_delay_s)
 
     def update_record(
         self, current: VersionedRecord, record: Record, *, is_forced: bool = False
@@ -140,22 +140,10 @@ class RequestJournal(OutcomeStore):
         summary: OutcomeSummary,
     ) -> asyncio.Future[int]:
         """Commit the one outcome of a request, and delete its prompt. Return the revision."""
-        name = _encode_id(current.request_id)
-        deletes = [keys.RECORD + name, keys.WORK + name]
-        if current.record.abandoned_attempts:
-            deletes.append(keys.ABANDONED_OUTPUTS + name)
-        puts = self._encode_outcome(outcome, summary)
         delay_factor = (outcome.finished_at - outcome.info.created_at) / _SHORT_REQUEST_S
-        write = Transaction(
-            [_require_session(current.record), (keys.RECORD + name, current.revision)],
-            puts,
-            deletes,
-            max_delay_s=BATCH_DELAY_S * min(max(1.0, delay_factor), MAX_BATCH_DELAY_FACTOR),
-            is_quota_exempt=True,
-            tenant=outcome.info.tenant,
-            needs_confirmation=False,
-        )
-        return start_operation(self._store, self._commit_outcome(current, outcome, write))
+        delay_s = BATCH_DELAY_S * min(max(1.0, delay_factor), MAX_BATCH_DELAY_FACTOR)
+        operation = self._commit_outcome(current, outcome, summary, delay_s)
+        return start_operation(self._store, operation, delay_s)
 
     async def claim_request(
         self, orphan: VersionedRecord, session_id: str, wall_time: float, *, is_forced: bool = False
@@ -277,9 +265,22 @@ class RequestJournal(OutcomeStore):
         raise OwnershipLostError
 
     def _commit_outcome(
-        self, current: VersionedRecord, outcome: Outcome, write: Transaction
+        self, current: VersionedRecord, outcome: Outcome, summary: OutcomeSummary, delay_s: float
     ) -> Operation[int]:
-        result, info = (yield write), outcome.info
+        name, info = _encode_id(current.request_id), outcome.info
+        deletes = [keys.RECORD + name, keys.WORK + name]
+        if current.record.abandoned_attempts:
+            deletes.append(keys.ABANDONED_OUTPUTS + name)
+        write = Transaction(
+            [_require_session(current.record), (keys.RECORD + name, current.revision)],
+            self._encode_outcome(outcome, summary),
+            deletes,
+            max_delay_s=delay_s,
+            is_quota_exempt=True,
+            tenant=info.tenant,
+            needs_confirmation=False,
+        )
+        result = yield write
         revision, (outcome_key, value) = result.revision, write.puts[0]
         if not result.is_applied:
             result = yield Transaction(reads=[outcome_key], is_bulk=True, tenant=info.tenant)
@@ -290,7 +291,7 @@ class RequestJournal(OutcomeStore):
         text_bytes = sum(len(text) for key, text in write.puts if key.startswith(keys.TEXT))
         self.space.record_outcome(info, len(value), text_bytes, is_adopted=current.is_adopted)
         if info.is_flex:
-            record = keys.RECORD + _encode_id(current.request_id) + encode_value(current.record)
+            record = keys.RECORD + name + encode_value(current.record)
             self.space.record_flex_outcome(
                 info.tenant,
                 len(value) + text_bytes,

@@ -83,6 +83,9 @@ class MigratedStore:
         checked.add_done_callback(lambda _: reply.cancel())
         return checked
 
+    def call_before_batch(self, callback: Callable[[], None], max_delay_s: float) -> None:
+        self.inner_store.call_before_batch(callback, max_delay_s)
+
     async def get_status(self) -> StoreStatus:
         return await self.inner_store.get_status()
 

@@ -80,6 +80,8 @@ class CommitQueue:
         self._get_stall_timeout_s = get_stall_timeout_s
         self._loop = asyncio.get_running_loop()
         self._queue: deque[_Submission] = deque()
+        self._callbacks: list[Callable[[], None]] = []
+        """Those of `call_before_batch`."""
         self._attachment: _Submission | None = None
         self._tasks: set[asyncio.Task[None]] = set()
         self._current_task: asyncio.Task[None] | None = None
@@ -105,10 +107,24 @@ class CommitQueue:
         self._queue.append(_Submission(transaction, written_keys, size_bytes, now, future))
         queued_bytes = self.queued_bytes_by_tenant
         queued_bytes[transaction.tenant] = queued_bytes.get(transaction.tenant, 0) + size_bytes
-        if transaction.max_delay_s < self._delay_s:
-            self._delay_s = transaction.max_delay_s
-            self._schedule_batch()
+        self._limit_delay(transaction.max_delay_s)
         return future
+
+    def call_before_batch(self, callback: Callable[[], None], max_delay_s: float) -> None:
+        """Let `callback` submit a transaction to the next batch, just before that starts.
+
+        While batches stall it is called at once, so that its transaction expires in time.
+        """
+        if (
+            self._is_closed
+            or self._loop.time() >= self._started_at + max_delay_s
+            or len(self._callbacks) >= MAX_BATCH_TRANSACTIONS
+            or len(self._tasks) >= self._get_pipeline_depth()
+        ):
+            callback()
+        else:
+            self._callbacks.append(callback)
+            self._limit_delay(max_delay_s)
 
     def attach_transaction(self, transaction: Transaction) -> asyncio.Future[Result] | None:
         """Make `transaction` the last of the next batch, or return None if that may be slow.
@@ -131,19 +147,31 @@ class CommitQueue:
     async def close(self) -> None:
         """Fail the queued transactions and wait for the started ones."""
         self._is_closed = True
+        self._run_callbacks()
         self._cancel_start_timer()
         self._queue.extend(filter(None, [self._attachment]))
         while self._queue:
             _resolve(self._queue.popleft(), StoreUnavailableError("the store is closed"))
         await self.wait_for_started_batches()
 
+    def _limit_delay(self, max_delay_s: float) -> None:
+        if max_delay_s < self._delay_s:
+            self._delay_s = max_delay_s
+            self._schedule_batch()
+
+    def _run_callbacks(self) -> None:
+        callbacks, self._callbacks = self._callbacks, []
+        for callback in callbacks:
+            callback()
+
     def _schedule_batch(self) -> None:
-        due_at = self._started_at + self._compute_interval_s() if self._queue else math.inf
+        has_work = self._queue or self._callbacks
+        due_at = self._started_at + self._compute_interval_s() if has_work else math.inf
         if due_at != self._due_at:
             self._cancel_start_timer()
             if (remaining_s := due_at - self._loop.time()) <= 0:
                 self._start_batch()
-            elif self._queue:
+            elif has_work:
                 self._start_timer = self._loop.call_later(remaining_s, self._start_batch)
                 self._due_at = due_at
 
@@ -170,6 +198,7 @@ class CommitQueue:
 
     async def _run_batch(self) -> None:
         task, started_at = asyncio.current_task(), self._started_at
+        self._run_callbacks()
         batch = self._take_batch()
         self._schedule_batch()
         try:

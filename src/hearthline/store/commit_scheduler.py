@@ -52,6 +52,7 @@ class CommitScheduler:
         self._shared_queue = create_queue(
             commit_batch, get_stall_timeout_s, get_pipeline_depth=get_pipeline_depth
         )
+        self.call_before_batch = self._shared_queue.call_before_batch
         self._bulk_queue = create_queue(commit_batch, get_timeout_s)
         self._bulk_read_queue = create_queue(
             commit_batch, get_timeout_s, get_pipeline_depth=get_pipeline_depth

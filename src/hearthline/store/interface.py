@@ -4,7 +4,7 @@ It has no leases and no watches. Sessions, expiry and recovery are built above i
 store.
 """
 
-from collections.abc import Awaitable, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Mapping, Sequence
 from typing import Protocol, TypeAlias
 
 import msgspec
@@ -157,6 +157,12 @@ class Store(Protocol):
         in `conflict_reads`. Calls that overlap may take effect in any order.
         """
 
+    def call_before_batch(self, callback: Callable[[], None], max_delay_s: float) -> None:
+        """Call `callback` now, or when a transaction with `max_delay_s` would leave its queue.
+
+        Transactions that are built together cost less CPU time. `callback` must not raise.
+        """
+
     async def get_status(self) -> StoreStatus:
         """Return the space in use, or raise `StoreUnavailableError`."""
 
@@ -173,6 +179,9 @@ class StoreWrapper:
     """The base of a `Store` that adds to another's `transact`, and passes on all other calls."""
 
     _store: Store
+
+    def call_before_batch(self, callback: Callable[[], None], max_delay_s: float) -> None:
+        self._store.call_before_batch(callback, max_delay_s)
 
     async def get_status(self) -> StoreStatus:
         return await self._store.get_status()

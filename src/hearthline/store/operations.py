@@ -12,10 +12,15 @@ Operation: TypeAlias = Generator[Transaction | asyncio.Future[Result], Result, _
 """Yields each transaction, or the future of a started one, and gets its result or exception."""
 
 
-def start_operation(store: Store, operation: Operation[_T]) -> asyncio.Future[_T]:
-    """Submit the first transaction now. Cancelling the future prevents only the later ones."""
+def start_operation(
+    store: Store, operation: Operation[_T], max_delay_s: float = 0.0
+) -> asyncio.Future[_T]:
+    """Run `operation`. Cancelling the future prevents only the transactions after the first.
+
+    With that transaction's `max_delay_s`, it begins only when its batch is about to start.
+    """
     driver = _Driver(store, operation)
-    driver.submit_transaction(next(operation))
+    store.call_before_batch(driver.run_step, max_delay_s)
     return driver.future
 
 
@@ -27,22 +32,22 @@ class _Driver(Generic[_T]):
         self._store = store
         self._operation = operation
 
-    def submit_transaction(self, step: Transaction | asyncio.Future[Result]) -> None:
-        if isinstance(step, Transaction):
-            step = asyncio.ensure_future(self._store.transact(step))
-        step.add_done_callback(self._handle_reply)
-
-    def _handle_reply(self, reply: asyncio.Future[Result]) -> None:
-        if reply.cancelled():
+    def run_step(self, reply: asyncio.Future[Result] | None = None) -> None:
+        """Resume the operation with the `reply` to its last transaction, and submit the next."""
+        if reply and reply.cancelled():
             self.future.cancel()
             return
-        failure, operation = reply.exception(), self._operation
-        if self.future.cancelled():
+        failure, operation = reply.exception() if reply else None, self._operation
+        if reply and self.future.cancelled():
             return
         try:
-            self.submit_transaction(
-                operation.throw(failure) if failure else operation.send(reply.result())
-            )
+            if not reply:
+                step = next(operation)
+            else:
+                step = operation.throw(failure) if failure else operation.send(reply.result())
+            if isinstance(step, Transaction):
+                step = asyncio.ensure_future(self._store.transact(step))
+            step.add_done_callback(self.run_step)
         except StopIteration as stop:
             self.future.set_result(stop.value)
         except Exception as error:

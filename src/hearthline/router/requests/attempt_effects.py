@@ -146,7 +146,7 @@ class AttemptEffects:
             handle_stop(events.AttemptStopped(is_link_lost=True))
 
     def check_progress(self, now: float) -> bool:
-        """Report a stalled or slow attempt. Return whether one runs and has relayed an event."""
+        """Report a stalled or slow attempt. Return whether one runs and is neither."""
         if not (attempt := self.current) or attempt.ended_at < math.inf:
             return False
         has_tools = self.context.work.prompt.features.has_tools
@@ -155,7 +155,7 @@ class AttemptEffects:
             attempt.end(events.AttemptLost(LossCause.STALLED, "the node sent no event in time"))
         elif status is ProgressStatus.SUSPECT:
             self.context.handle_event(events.FirstTokenOverdue(has_tools))
-        return status is ProgressStatus.HEALTHY and attempt.was_relayed
+        return status is ProgressStatus.HEALTHY
 
     def release_capacity(self) -> None:
         """End the search and the attempt, without telling the attempt's node."""

@@ -5,6 +5,7 @@ Their callbacks feed the events, so the common path needs no task.
 
 import asyncio
 import logging
+import math
 from collections.abc import Callable
 from operator import attrgetter
 from typing import Any
@@ -30,13 +31,13 @@ from hearthline.router.requests.journal_effects import (
 )
 from hearthline.router.requests.readers import Readers, Stream, find_cursor_conflict
 from hearthline.router.requests.search_effects import SearchEffects
-from hearthline.router.requests.state import RequestState
+from hearthline.router.requests.state import Phase, RequestState
 
 _REPLAY_POLL_INTERVAL_S = 0.02
 _MIN_RATE_SAMPLE_S = 1.0
 _MAX_DEFERRED_CONFIRM_BYTES = 64 << 10
-_STREAMING_TICK_INTERVAL_S = 1.0
-"""The tick interval of an attempt that has relayed an event.
+_RUNNING_TICK_INTERVAL_S = 1.0
+"""The tick interval of an attempt whose first event is not overdue.
 
 Its timeouts are ten times as long or more.
 """
@@ -171,13 +172,14 @@ class OwnedRequest:
 
     @contain_errors
     def handle_tick(self, now: float, tick: events.Tick) -> None:
-        is_streaming = self._attempts.check_progress(now)
+        is_healthy = self._attempts.check_progress(now)
         self._searches.record_wait(now)
         if attempt := self._attempts.current:
             self.context.permit.record_output(attempt.output_bytes)
         self.handle_event(tick)
-        if is_streaming:
-            self.context.tick_at = now + _STREAMING_TICK_INTERVAL_S
+        if attempt and is_healthy and self.state.phase is Phase.RUNNING:
+            first_due_at = math.inf if attempt.events else attempt.predicted_at
+            self.context.tick_at = min(first_due_at, now + _RUNNING_TICK_INTERVAL_S)
 
     def build_demand(self) -> Demand:
         return self._searches.build_demand()

@@ -4,7 +4,7 @@ import asyncio
 import functools
 import math
 from collections.abc import Awaitable, Callable
-from typing import Any, Protocol, TypeVar
+from typing import Any, Protocol
 
 from msgspec.structs import replace
 
@@ -29,7 +29,6 @@ from hearthline.store.interface import BATCH_DELAY_S, MAX_BATCH_DELAY_FACTOR
 
 _MAX_SHORT_REQUEST_S = 2.0
 """A shorter request's whole cost goes to its holder, which may admit the next call at once."""
-_T = TypeVar("_T")
 _NO_PROGRESS = Progress()
 _PREFILL_SHARE = 1 / 4
 """The share of the predicted first-token time for which a creation may wait for its batch."""
@@ -153,7 +152,7 @@ class JournalEffects:
         )
         if creation:
             send = functools.partial(creation.commit_record, context.work.info.request_id, send)
-        self._start_write(send, self._handle_creation)
+        self._write = Write(self.context, send, self._handle_creation)
 
     def update_record(self, effect: events.UpdateRecord, now: float) -> None:
         if self.context.is_unloaded:
@@ -168,7 +167,7 @@ class JournalEffects:
         send = functools.partial(journal.update_record, current, record)
         if outputs and effect.is_move:
             send = functools.partial(journal.commit_move, current, info.tenant, outputs)
-        self._start_write(send, self._handle_update)
+        self._write = Write(self.context, send, self._handle_update)
 
     def commit_outcome(self, effect: events.CommitOutcome, now: float) -> None:
         """Build the outcome and its bill, check the node's token counts, and start the write."""
@@ -241,7 +240,9 @@ class JournalEffects:
             outcome,
             summary,
         )
-        self._start_write(send, functools.partial(self._handle_outcome, outcome, summary))
+        self._write = Write(
+            self.context, send, functools.partial(self._handle_outcome, outcome, summary)
+        )
 
     def close(self) -> None:
         """Stop retrying the write, and remove the prompt from the tenant's journal share."""
@@ -251,27 +252,13 @@ class JournalEffects:
         self._cancel_timers()
         self._write = self._recount = None
 
-    def _start_write(
-        self, send: Callable[[], Awaitable[_T]], handle_commit: Callable[[_T], None]
-    ) -> None:
-        context = self.context
-        self._write = Write(
-            context.dependencies,
-            context.work.info.request_id,
-            send,
-            handle_commit,
-            context.handle_event,
-            is_creation=not context.state.revision,
-        )
-        context.has_write = True
-
     def _load_prompt(self, start_write: Callable[[float], None]) -> None:
         """Read the prompt as the first part of a write, and then call `start_write`."""
         info = self.context.work.info
         read = functools.partial(
             self.context.dependencies.journal.read_work, info.request_id, info.tenant
         )
-        self._start_write(read, functools.partial(self._handle_prompt, start_write))
+        self._write = Write(self.context, read, functools.partial(self._handle_prompt, start_write))
 
     @contain_errors
     def _handle_prompt(self, start_write: Callable[[float], None], stored: Work) -> None:

@@ -39,35 +39,38 @@ def encode_batch(batch: Sequence[Transaction]) -> bytes:
     Otherwise it is a delete of a nonexistent key, which sends the reads through the Raft log. That
     avoids the stale reads that etcd before 3.4.42 and 3.5.28 can serve after a process pause.
     """
-    request = _Request()
+    request, has_puts, deletes = _Request(), False, list[bytes]()
     add_operation = request.success.add
     for transaction in batch:
         _fill_transaction(add_operation().transaction, transaction)
-    if any(transaction.has_writes for transaction in batch):
+        has_puts = has_puts or bool(transaction.puts)
+        deletes += transaction.deletes
+    if has_puts or deletes:
         # Nested, so that etcd's quota does not refuse it in a batch of deletes.
         put = add_operation().transaction.success.add().put
-        checksums = [compute_key_checksum(key) for each in batch for key in each.deletes]
-        put.key, put.value = keys.REVISION, add_checksum(keys.REVISION, b"".join(checksums))
+        checksums = b"".join(map(compute_key_checksum, deletes))
+        put.key, put.value = keys.REVISION, add_checksum(keys.REVISION, checksums)
     else:
         add_operation().delete.key = _ABSENT_KEY
-    if any(transaction.puts for transaction in batch):
+    if has_puts:
         # etcd checks its quota only for top-level puts, so add one to the branch that never runs.
         request.failure.add().put.key = _ABSENT_KEY
     message: bytes = request.SerializeToString()
     return message
 
 
-def decode_batch(url: str, message: bytes, transaction_count: int) -> tuple[Header, list[Result]]:
-    header, responses = _decode_responses(url, message, transaction_count + 1)
+def decode_batch(
+    url: str, message: bytes, batch: Sequence[Transaction]
+) -> tuple[Header, list[Result]]:
+    header, responses = _decode_responses(url, message, len(batch) + 1)
     results = []
-    for response in responses[:-1]:
-        nested = response.transaction
-        entries = [
-            Entry(each.key, each.value, each.revision)
-            for operation in nested.responses
-            for each in operation.read.entries
-        ]
-        results.append(Result(nested.is_applied, header.revision, entries, header.cluster_id))
+    for transaction, response in zip(batch, responses, strict=False):
+        nested, entries = response.transaction, list[Entry]()
+        is_applied = nested.is_applied
+        if reads := transaction.reads if is_applied else transaction.conflict_reads:
+            for operation in nested.responses[-len(reads) :]:
+                entries += _decode_entries(operation)
+        results.append(Result(is_applied, header.revision, entries, header.cluster_id))
     return header, results
 
 
@@ -79,8 +82,9 @@ def encode_local_reads(
     A member that has not reached `revision` refuses.
     """
     request = _Request()
+    add_operation = request.success.add
     for read in reads:
-        _fill_read(operation := request.success.add().read, read)
+        _fill_read(operation := add_operation().read, read)
         operation.revision = revision
         operation.omits_values, operation.is_serializable = not has_values, True
     message: bytes = request.SerializeToString()
@@ -92,10 +96,7 @@ def decode_local_reads(
 ) -> tuple[Header, list[list[Entry]]]:
     """Return the header, and the entries of each read."""
     header, responses = _decode_responses(url, message, read_count)
-    return header, [
-        [Entry(each.key, each.value, each.revision) for each in response.read.entries]
-        for response in responses
-    ]
+    return header, list(map(_decode_entries, responses))
 
 
 def parse_response(url: str, method: Method, message: bytes) -> Any:
@@ -107,20 +108,25 @@ def parse_response(url: str, method: Method, message: bytes) -> Any:
 
 def _decode_responses(url: str, message: bytes, expected_count: int) -> tuple[Header, Any]:
     response = parse_response(url, Method.TRANSACT, message)
-    if (count := len(responses := response.responses)) != expected_count:
+    if (count := len(responses := response.responses[:])) != expected_count:
         raise StoreUnavailableError(f"{url}: {count} responses, expected {expected_count}")
     header = response.header
     return Header(header.revision, header.member_id, header.cluster_id), responses
 
 
+def _decode_entries(operation: Any) -> list[Entry]:
+    # A slice ends without the `IndexError` that ends the iteration of a repeated field.
+    return [Entry(each.key, each.value, each.revision) for each in operation.read.entries[:]]
+
+
 def _fill_transaction(output: Any, transaction: Transaction) -> None:
+    add_condition, add_operation = output.conditions.add, output.success.add
     output.SetInParent()
     for key, revision in transaction.conditions:
         if revision == PRESENT:
-            output.conditions.add(operator=GREATER, target=REVISION_TARGET, key=key)
+            add_condition(operator=GREATER, target=REVISION_TARGET, key=key)
         else:
-            output.conditions.add(target=REVISION_TARGET, key=key, revision=revision)
-    add_operation = output.success.add
+            add_condition(target=REVISION_TARGET, key=key, revision=revision)
     for key, value in transaction.puts:
         put = add_operation().put
         put.key, put.value = key, add_checksum(key, value)
@@ -128,8 +134,9 @@ def _fill_transaction(output: Any, transaction: Transaction) -> None:
         add_operation().delete.key = key
     for read in transaction.reads:
         _fill_read(add_operation().read, read)
+    add_operation = output.failure.add
     for read in transaction.conflict_reads:
-        _fill_read(output.failure.add().read, read)
+        _fill_read(add_operation().read, read)
 
 
 def _fill_read(output: Any, read: bytes | KeyRange) -> None:

@@ -10,12 +10,17 @@ import asyncio
 import contextlib
 import itertools
 import math
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
+from operator import attrgetter
+from typing import TypeAlias
+
+import msgspec
 
 from hearthline.store.etcd import codec, maintenance
 from hearthline.store.etcd.endpoint import Endpoint
 from hearthline.store.interface import (
     MAX_TRANSACTION_OPERATIONS,
+    Condition,
     Entry,
     KeyRange,
     Result,
@@ -30,6 +35,19 @@ _POLL_DELAY_SHARE = 0.5
 """The delay between polls, as a share of the time for which a check has waited."""
 _RACE_INTERVAL_S = 2.0
 """How often all members are asked at once, so that the nearest becomes the preferred one."""
+
+
+_Writes: TypeAlias = dict[bytes, int | None]
+"""The new revision of each key, or None for a deleted one."""
+_get_key_and_revision = attrgetter("key", "revision")
+
+
+class _Read(msgspec.Struct, gc=False):
+    """A read of a batch. Its result is that of `local_read` before the batch, with `writes`."""
+
+    local_read: bytes | KeyRange
+    limit: int = 1
+    writes: _Writes | None = None
 
 
 def needs_confirmation(transaction: Transaction, result: Result) -> bool:
@@ -51,17 +69,29 @@ class BatchCheck:
         """Only values that fail their checksums, the `damaged_entries`, are compared."""
         self.member_id = member_id
         """The member that gave `results`."""
-        self._batch, self._results, self._damaged_entries = batch, results, damaged_entries
+        self._cluster_id, self._damaged_entries = results[0].cluster_id, damaged_entries
         self._is_bulk = batch[0].is_bulk
-        self._revision = results[0].revision - any(each.has_writes for each in batch)
-        self._reads: list[bytes | KeyRange] = []
-        for transaction, _, reads, writes in self._list_steps():
-            self._reads += (key for key, _ in transaction.conditions)
-            for read in reads:
-                if isinstance(read, KeyRange):  # The batch can have deleted some of its keys.
-                    limit = read.limit + len(_select_writes(read, writes))
-                    read = KeyRange(read.start, read.end, limit)
-                self._reads.append(read)
+        self._steps: list[tuple[Sequence[Condition], list[_Read], Result]] = []
+        """The conditions, reads and result of each transaction to confirm."""
+        writes: _Writes = {}
+        has_writes, local_reads = False, dict[bytes | KeyRange, None]()
+        for transaction, result in zip(batch, results, strict=True):
+            has_writes = has_writes or transaction.has_writes
+            if result.is_applied:
+                for key in transaction.deletes:
+                    writes[key] = None
+                for key, _ in transaction.puts:
+                    writes[key] = result.revision
+            if needs_confirmation(transaction, result):
+                reads = transaction.reads if result.is_applied else transaction.conflict_reads
+                planned_reads = [_plan_read(read, writes) for read in reads]
+                self._steps.append((transaction.conditions, planned_reads, result))
+                for key, _ in transaction.conditions:
+                    local_reads[key] = None
+                for read in planned_reads:
+                    local_reads[read.local_read] = None
+        self._reads = list(local_reads)
+        self._revision = results[0].revision - has_writes
 
     async def compare_with(self, endpoint: Endpoint) -> bool:
         """Return whether the member's data agree, or raise `StoreUnavailableError`."""
@@ -72,7 +102,7 @@ class BatchCheck:
         has_damage = not self._damaged_entries or self._damaged_entries.issubset(
             itertools.chain.from_iterable(stored)
         )
-        return has_damage and self._has_same_results(iter(stored))
+        return has_damage and self._has_same_results(dict(zip(self._reads, stored, strict=True)))
 
     async def _fetch_entries(
         self, endpoint: Endpoint, reads: Sequence[bytes | KeyRange]
@@ -107,41 +137,30 @@ class BatchCheck:
             endpoint.applied_revision = min(endpoint.applied_revision, self._revision - 1)
             return None
         header, entries = codec.decode_local_reads(endpoint.url, message, len(reads))
-        if header.cluster_id != self._results[0].cluster_id or header.member_id == self.member_id:
+        if header.cluster_id != self._cluster_id or header.member_id == self.member_id:
             raise StoreUnavailableError(f"{endpoint.url}: not another member of the etcd cluster")
         endpoint.applied_revision = header.revision
         return entries
 
-    def _has_same_results(self, stored: Iterator[list[Entry]]) -> bool:
-        for transaction, result, reads, writes in self._list_steps():
-            outcomes = [
-                check_condition(expected, entries[0].revision if entries else None)
-                for (_, expected), entries in zip(transaction.conditions, stored, strict=False)
-            ]
+    def _has_same_results(self, stored: Mapping[bytes | KeyRange, list[Entry]]) -> bool:
+        for conditions, reads, result in self._steps:
+            is_applied = True
+            for key, expected in conditions:
+                entries = stored[key]
+                is_applied &= check_condition(expected, entries[0].revision if entries else None)
             revisions: list[tuple[bytes, int | None]] = []
-            for read, entries in zip(reads, stored, strict=False):
-                merged = {e.key: e.revision for e in entries} | _select_writes(read, writes)
-                limit = read.limit if isinstance(read, KeyRange) else 1
-                revisions += sorted(item for item in merged.items() if item[1])[:limit]
-            if all(outcomes) != result.is_applied:
+            for read in reads:
+                found = map(_get_key_and_revision, stored[read.local_read])
+                if read.writes:
+                    merged = dict(found) | read.writes
+                    revisions += sorted(item for item in merged.items() if item[1])[: read.limit]
+                else:
+                    revisions += found
+            if is_applied != result.is_applied:
                 return False
-            if revisions != [(entry.key, entry.revision) for entry in result.entries]:
+            if revisions != list(map(_get_key_and_revision, result.entries)):
                 return False
         return True
-
-    def _list_steps(
-        self,
-    ) -> Iterator[tuple[Transaction, Result, Sequence[bytes | KeyRange], dict[bytes, int | None]]]:
-        """Yield each transaction to confirm, its result, its reads and the writes that they see."""
-        writes: dict[bytes, int | None] = {}
-        """The new revision of each key, or None for a deleted one."""
-        for transaction, result in zip(self._batch, self._results, strict=True):
-            if result.is_applied:
-                writes.update(dict.fromkeys(transaction.deletes))
-                writes.update((key, result.revision) for key, _ in transaction.puts)
-            if needs_confirmation(transaction, result):
-                reads = transaction.reads if result.is_applied else transaction.conflict_reads
-                yield transaction, result, reads, writes
 
 
 class Confirmer:
@@ -220,9 +239,10 @@ class Confirmer:
         self._endpoints = [*endpoints.values(), *new_endpoints]
 
 
-def _select_writes(
-    read: bytes | KeyRange, writes: Mapping[bytes, int | None]
-) -> dict[bytes, int | None]:
-    if isinstance(read, KeyRange):
-        return {key: revision for key, revision in writes.items() if read.start <= key < read.end}
-    return {read: writes[read]} if read in writes else {}
+def _plan_read(read: bytes | KeyRange, writes: _Writes) -> _Read:
+    """`writes` are those of the batch that precede `read`."""
+    if isinstance(read, bytes):
+        return _Read(read, 1, {read: writes[read]} if read in writes else None)
+    seen = {key: revision for key, revision in writes.items() if read.start <= key < read.end}
+    # The batch can have deleted some of the range's keys.
+    return _Read(KeyRange(read.start, read.end, read.limit + len(seen)), read.limit, seen)

@@ -78,7 +78,7 @@ async def call_method(
 async def commit_barrier(endpoint: Endpoint, timeout_s: float) -> Header:
     """Commit an entry that changes nothing. The member has then applied every earlier commit."""
     message = await endpoint.call(TRANSACT_PATH, encode_batch([]), timeout_s)
-    return decode_batch(endpoint.url, message, 0)[0]
+    return decode_batch(endpoint.url, message, [])[0]
 
 
 async def commit_padding(endpoint: Endpoint, size_bytes: int) -> None:

@@ -126,6 +126,9 @@ class EtcdStore:
             return create_failed_future(error)
         return self._scheduler.submit(transaction)
 
+    def call_before_batch(self, callback: Callable[[], None], max_delay_s: float) -> None:
+        self._scheduler.call_before_batch(callback, max_delay_s)
+
     async def get_status(self) -> StoreStatus:
         status = await self._refresh_status()
         formats = {url: each.journal_format for url, each in self.witness.statuses.items()}
@@ -274,7 +277,7 @@ class EtcdStore:
                     responder, sent_at = tries.pop(response)
                     try:
                         results = self._accept_response(
-                            response.result(), len(batch), responder, earlier_commit
+                            response.result(), batch, responder, earlier_commit
                         )
                     except StoreFullError:
                         raise
@@ -324,11 +327,11 @@ class EtcdStore:
     def _accept_response(
         self,
         message: bytes,
-        transaction_count: int,
+        batch: Sequence[Transaction],
         endpoint: Endpoint,
         earlier_commit: tuple[int, int],
     ) -> list[Result]:
-        header, results = decode_batch(endpoint.url, message, transaction_count)
+        header, results = decode_batch(endpoint.url, message, batch)
         self.witness.check_commit(header.cluster_id, header.revision, earlier_commit)
         endpoint.member_id = header.member_id
         return results

@@ -69,6 +69,9 @@ class SqliteStore:
     def transact(self, transaction: Transaction) -> asyncio.Future[Result]:
         return self._scheduler.submit(transaction)
 
+    def call_before_batch(self, callback: Callable[[], None], max_delay_s: float) -> None:
+        self._scheduler.call_before_batch(callback, max_delay_s)
+
     async def get_status(self) -> StoreStatus:
         return await self._run_in_thread(self._read_status)
 

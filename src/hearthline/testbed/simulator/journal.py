@@ -210,6 +210,9 @@ class SimulatedStore:
         with measurement if is_urgent else contextlib.nullcontext():
             return await self._call_journal(apply, is_urgent=is_urgent)
 
+    def call_before_batch(self, callback: Callable[[], None], max_delay_s: float) -> None:
+        callback()
+
     async def get_status(self) -> StoreStatus:
         return await self._call_journal(self._journal.database.get_status)
 
