@@ -34,6 +34,7 @@ class EmulatedHome:
 
     def __init__(self, gpus: Sequence[GpuClass], link: Link) -> None:
         self.link, self.rtt_s = link, random.uniform(0.01, 0.045)
+        self.coalescer = Coalescer(COALESCE_S, time.monotonic)
         self._gpus = gpus
         self._reservations: dict[int, messages.Reserve] = {}
         infos = [messages.GpuInfo(MODEL, 32768, gpu.slots) for gpu in gpus]
@@ -88,30 +89,35 @@ class EmulatedStream:
         now, delay_s = time.monotonic(), home.rtt_s + prompt_tokens / gpu.prefill_tokens_per_s
         start_at = now + home.rtt_s + grant.flush_offset_ms / 1000
         self._period = FlushPeriod(start_at, grant.flush_interval_ms / 1000)
-        self._coalescer = Coalescer(COALESCE_S, time.monotonic)
+        self._coalescer = home.coalescer
         self._first_token_at = now + delay_s
-        call_later(delay_s, self._send_frame)
+        call_later(delay_s, self._send_update)
+        call_later(delay_s + output_tokens * self._token_s, self._send_update)
 
-    def _send_frame(self) -> None:
+    def collect_output(self) -> None:
+        """`take_update` generates the text."""
+
+    def take_update(self) -> tuple[Link, Message] | None:
         now, total = time.monotonic(), self._counts.completion_tokens
+        if self._sent_tokens == total:
+            return None
         token_count = min(total, max(1, round((now - self._first_token_at) / self._token_s) + 1))
         text = build_text(str(now), 5 * (token_count - self._sent_tokens))
         events: list[Event] = [text if self._sequence else FIRST_CHUNK]
         position = self._handle, self._sequence
+        self._sequence, self._sent_tokens = self._sequence + 1, token_count
         if token_count == total:
             usage = encode_usage(self._counts)
-            self._link.send(messages.Finish(*position, [*events, LAST_CHUNK], usage))
-            return
-        self._link.send(messages.Events(*position, events, token_count))
-        self._sequence, self._sent_tokens = self._sequence + 1, token_count
-        next_token_at = now + self._token_s / 2
-        due_at = next_token_at + COALESCE_S
-        if self._period.interval_s:
-            due_at, _ = self._coalescer.plan_stream_flush(
-                token_count, self._first_token_at, self._period, next_token_at
-            )
-        end_at = self._first_token_at + total * self._token_s
-        call_later(min(due_at, end_at) - now, self._send_frame)
+            return self._link, messages.Finish(*position, [*events, LAST_CHUNK], usage)
+        due_at, is_exact = self._coalescer.plan_stream_flush(
+            token_count, self._first_token_at, self._period, now + self._token_s / 2
+        )
+        self._coalescer.schedule_flush(self, due_at, is_exact=is_exact)
+        return self._link, messages.Events(*position, events, token_count)
+
+    def _send_update(self) -> None:
+        if update := self.take_update():
+            self._link.send(update[1])
 
 
 async def dial_routers(state: StateDirectory, home: Home, link_addresses: Sequence[str]) -> None:

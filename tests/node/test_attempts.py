@@ -76,6 +76,23 @@ async def test_stream_follows_the_routers_period_without_delaying_a_reader(
     assert (phases_ms == {140}) == (tokens_per_s > 20)
 
 
+@pytest.mark.parametrize(("offset_ms", "is_shared"), [(141, True), (183, False)])
+@with_home()
+async def test_streams_of_nearly_equal_phase_share_a_flush(home, offset_ms, is_shared):
+    handles = [home.router.reserve().handle for _ in range(2)]
+    for handle, flush_offset_ms in zip(handles, (133, offset_ms), strict=True):
+        home.router.grant(handle, flush_interval_ms=250, flush_offset_ms=flush_offset_ms)
+    count_differences = []
+    for _ in range(1000):
+        for call in home.engine.calls:
+            call.emit_text()
+        await sleep(0.005)
+        first, second = (len(home.router.get_messages(handle, Events)) for handle in handles)
+        count_differences.append(first - second)
+    assert len(home.engine.calls) == 2
+    assert (len(set(count_differences[-200:])) == 1) == is_shared
+
+
 @with_home()
 async def test_tokens_wake_the_agent_only_after_a_flush_without_output(home):
     handle = home.router.reserve().handle

@@ -11,6 +11,8 @@ from hearthline.protocol.messages import FLUSH_STEP_COUNT
 NON_STREAMING_DELAY_S = 1.0
 MAX_STREAM_DELAY_S = 0.2
 _MAX_DELAY_RATIO = 4
+_PHASE_TOLERANCE = 0.25
+"""Of `min_delay_s`. A link's streams share a phase, but each grant arrives with some jitter."""
 _READER_TOKENS_PER_S = 20
 """Several times a person's reading speed."""
 
@@ -32,7 +34,7 @@ class FlushPeriod(NamedTuple):
 
 
 class Coalescer:
-    """A flush includes each attempt due within `min_delay_s`, unless it follows a period."""
+    """A flush includes each attempt that is due within `min_delay_s`, or less with a period."""
 
     def __init__(self, min_delay_s: float, get_time: Callable[[], float]) -> None:
         self._min_delay_s = min_delay_s
@@ -61,7 +63,8 @@ class Coalescer:
         return min(period_end_at, latest_at - (latest_at - period.start_at) % step_s), True
 
     def schedule_flush(self, attempt: Flushable, due_at: float, *, is_exact: bool = False) -> None:
-        self._windows[attempt] = due_at, due_at if is_exact else due_at - self._min_delay_s
+        tolerance_s = self._min_delay_s * (_PHASE_TOLERANCE if is_exact else 1)
+        self._windows[attempt] = due_at, due_at - tolerance_s
         self._schedule_timer(due_at)
 
     def _schedule_timer(self, due_at: float) -> None:

@@ -59,7 +59,7 @@ class AttemptEffects:
         attempt.gpu_index = offer.gpu.index
         attempt.reused_tokens = offer.pull.cached_tokens if offer.pull else None
         attempt.is_grant_late = now - offer.offered_at > HOLD_S
-        interval_ms, offset_ms = dependencies.flush_schedule.assign_stream(node.health.rtt_s, now)
+        interval_ms, offset_ms = dependencies.flush_schedule.assign_stream(node, now)
         node.send_grant(
             Grant(
                 offer.handle,
