@@ -126,6 +126,8 @@ class GpuState(Fields, frozen=True):
     """The learned size of the engine's prefix cache, or 0 before the first eviction."""
     slot_limit: SlotLimit = SlotLimit.NONE
     anomalies: GpuAnomalies | None = None
+    stream_slowdown: _Ratio = 0.0
+    """Beside streams, a prefill takes 1 + this times as long. Release 0.9.0 sends none."""
 
 
 _GpuStates = Annotated[list[GpuState], msgspec.Meta(max_length=MAX_GPU_COUNT)]

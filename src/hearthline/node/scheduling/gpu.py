@@ -128,6 +128,7 @@ class Gpu:
             cache_tokens=int(cache_tokens) if cache_tokens < MAX_COUNT else 0,
             slot_limit=slot_limit,
             anomalies=self._describe_anomalies(now),
+            stream_slowdown=scheduler.prefill_model.stream_slowdown,
         )
 
     def _describe_anomalies(self, now: float) -> GpuAnomalies | None:

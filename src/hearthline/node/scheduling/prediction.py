@@ -204,6 +204,11 @@ class PrefillModel(DurationModel):
 
     def _summarize_curve(self) -> None:
         self.tokens_per_s, self.slowdown = self._fit_line(self.predict_s)
+        alone_s, beside_streams_s = (
+            self.predict_s(self.build_features(_SUMMARY_TOKENS[0], 0, has_streams))
+            for has_streams in (False, True)
+        )
+        self.stream_slowdown = min(beside_streams_s / alone_s - 1, _MAX_SLOWDOWN)
         self.baseline_line = (
             self._fit_line(self.predict_baseline_s) if self.has_slowdown() else None
         )
