@@ -184,6 +184,8 @@ class Router:
 
     def _publish_directory(self) -> None:
         members = self.membership.members.values()
+        router_ids = sorted({self.config.router_id, *(member.router_id for member in members)})
+        self.fleet.set_partition(router_ids.index(self.config.router_id), len(router_ids))
         self.fleet.publish_directory(
             sorted({member.link_address for member in members}),
             {each.name: each.link_addresses for each in self.config.metros if each.is_neighbour},

@@ -187,6 +187,7 @@ class AdmissionPermit:
     def record_offer(self, offer: Reservation | None, now: float) -> None:
         """Note the result of a search. A slot in another metro is not part of this one's share."""
         self._allocations.search_throttle.record_search(self.demand, now, is_placed=bool(offer))
+        self._shares.record_search(now, is_placed=bool(offer))
         self._offered_at = now if offer else None
         if not offer and _indicates_full_metro(self.demand, now):
             self._shares.record_failed_search(compute_slot_limit(self._pool.local.slot_count), now)

@@ -88,6 +88,7 @@ class Fleet:
         self._kv_cache_bits: Mapping[str, int] = {}
         self._known_models: set[str] = set()
         self._pools: dict[str, Pool] = {}
+        self._partition = 0, 1
         self._router_addresses: list[str] = []
         self._neighbour_addresses: Mapping[str, Sequence[str]] = {}
 
@@ -112,6 +113,7 @@ class Fleet:
             self.update_node(previous)
         self.add_claimed_models(gpu.info.model for gpu in node.gpus)
         self._send_directory(node)
+        self._assign_partition(node)
         for listener in self.node_listeners:
             listener(node)
         self.update_node(node)
@@ -231,6 +233,16 @@ class Fleet:
             for node in self.nodes.values():
                 self._send_directory(node)
 
+    def set_partition(self, index: int, count: int) -> None:
+        """Prefer part `index` of `count` parts of the metro's homes. Each router has one.
+
+        A router then causes most changes of its own part, so its view of that part is current.
+        """
+        if (index, count) != self._partition:
+            self._partition = index, count
+            for node in self.nodes.values():
+                self._assign_partition(node)
+
     def list_router_addresses(self) -> list[tuple[str, str]]:
         """Return the metro and the link address of each router here and at the neighbours."""
         addresses = {**self._neighbour_addresses, self._metro: self._router_addresses}
@@ -252,6 +264,11 @@ class Fleet:
     def close_links(self, reason: str) -> None:
         for node in self._links:
             node.link.close(reason)
+
+    def _assign_partition(self, node: NodeLink) -> None:
+        index, count = self._partition
+        for gpu in node.gpus:
+            gpu.is_in_partition = node.is_local and node.gpus[0].id_hash % count == index
 
     def _send_directory(self, node: NodeLink) -> None:
         if not self._router_addresses:

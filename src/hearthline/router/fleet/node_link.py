@@ -121,10 +121,12 @@ class Gpu:
         "id_hash",
         "index",
         "info",
+        "is_in_partition",
         "is_withheld",
         "kind",
         "node",
         "reserve_rank",
+        "reserved_until",
         "state",
         "state_at",
     )
@@ -146,6 +148,10 @@ class Gpu:
         self.id_hash = int.from_bytes(
             hashlib.sha256(f"{node.node_id}/{index}".encode()).digest()[:7]
         )
+        self.is_in_partition = False
+        """Whether this router prefers the GPU. See `Fleet.set_partition`."""
+        self.reserved_until = -math.inf
+        """The end of the latest round that has asked it, whose hold `state` does not show."""
         self.is_withheld = False
         """Whether the GPU gets no new work. Call `Fleet.update_node` after a change."""
         self.reserve_rank = 1.0

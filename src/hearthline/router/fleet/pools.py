@@ -12,6 +12,7 @@ from collections.abc import Iterator, Sequence
 from hearthline.protocol.capabilities import Capability
 from hearthline.protocol.messages import GpuState
 from hearthline.router.fleet.node_link import Gpu, GpuKind
+from hearthline.router.fleet.speed_index import SpeedIndex
 
 _REFRESH_INTERVAL_S = 1.0
 _REFRESH_CHANGE_FRACTION = 0.1
@@ -36,6 +37,8 @@ class GpuSet:
         self.slots_by_gpu: dict[Gpu, int] = {}
         self.slot_count = 0
         self.occupancy = 0.0
+        self.occupancy_rise = 0.0
+        """By how much `occupancy` exceeds that of the GPUs' moving averages, or 0."""
         self.mean_prefill_rate = 1.0
         self.typical_output_rate = 1.0
         """Output tokens per second of a GPU whose slots are all in use."""
@@ -43,6 +46,8 @@ class GpuSet:
         """The same for a GPU with one request."""
         self.fastest_state: GpuState | None = None
         self.typical_rtt_s = 0.0
+        self.speed_index = self.partition_index = SpeedIndex()
+        """All GPUs, and those with `Gpu.is_in_partition`. Some may have become unusable."""
         self.refresh_at = -math.inf
         self._change_count = 0
         self._sampled_gpus: list[Gpu] = []
@@ -78,6 +83,10 @@ class GpuSet:
         self.typical_decode_rate = statistics.median([each.decode_tokens_per_s for each in states])
         self.typical_rtt_s = statistics.median([gpu.node.health.rtt_s for gpu in gpus])
         self.occupancy = sum([state.used_slots for state in states]) / self.slot_count
+        mean_occupancy = sum([state.mean_used_slots for state in states]) / self.slot_count
+        self.occupancy_rise = max(0.0, self.occupancy - mean_occupancy)
+        self.speed_index = SpeedIndex(gpus, best_rate)
+        self.partition_index = SpeedIndex([gpu for gpu in gpus if gpu.is_in_partition], best_rate)
 
     def sample_gpus(self, count: int, now: float, rng: random.Random) -> Sequence[Gpu]:
         """Draw GPUs in proportion to their prefill rates. Some may have become unusable."""

@@ -23,10 +23,17 @@ SPILL_RESERVE_FACTOR = 2
 
 _MAX_EXEMPT_TENANT_FRACTION = 0.25
 _MAX_EXEMPT_OCCUPANCY = 0.6
-_SINGLE_PROBE_FAILURE_PROBABILITY = 0.15
+_SINGLE_PROBE_FAILURE_PROBABILITY = 0.3
 """A first round asks only one GPU that is this safe. A request that it suits has time for more."""
 _ENERGY_DIFFICULTY = 0.25
 """The busy and efficient GPUs are a minority, which a larger sample must find."""
+_OTHER_PARTITION_COST = 0.1
+"""The rank that a GPU of another router's partition loses in a full metro."""
+_PARTITION_REPORT_FACTOR = 4
+"""A report on a GPU of the router's own partition fades this much more slowly."""
+_FAILURE_COST = 0.1
+_SPEED_PRICE_EXPONENT = 0.6
+"""In a full metro, a slot's price grows with this power of its GPU's prefill rate."""
 _FULL_OCCUPANCY = 0.8
 _MAX_EXPONENT = 50.0
 _get_rank = operator.itemgetter(0)
@@ -83,7 +90,9 @@ class CostModel:
         self.pool = pool
         self.demand = demand
         extra_difficulty = metro_risk + _ENERGY_DIFFICULTY * (energy_weight > 0)
-        self._sampler = GpuSampler(pool, demand, match, extra_difficulty)
+        self._sampler = GpuSampler(
+            pool, demand, match, extra_difficulty, reserve_fraction, slot_reserve_fraction
+        )
         self.cached_tokens = self._sampler.cached_tokens
         self._follow_up_rates = match.follow_up_rates
         # A turn that is kept from its cache costs other tenants more than the reserve saves.
@@ -100,7 +109,7 @@ class CostModel:
         self.target_at += 2 * max(0.0, pool.reference.typical_rtt_s - GRAY_RTT_S)
         self._reserve_fraction = reserve_fraction
         self._slot_reserve_fraction = slot_reserve_fraction
-        self._may_ask_one = are_links_steady and not (energy_weight or demand.is_tenant_overloaded)
+        self._may_ask_one = are_links_steady and not energy_weight
         self._occupancy = occupancy
         self._metro_risk = metro_risk
         self._flex_weight = 0.0
@@ -123,9 +132,12 @@ class CostModel:
         slack_s = self.target_at - granted_at - rtt_s - engine_s
         occupancy = (used_slots + 1) / max(state.allowed_slots, used_slots + 1)
         inflow = state.inflow_tokens_per_s
+        # A full metro should have its free slots on the fast GPUs, which suit every prompt.
+        relative_rate = state.prefill_tokens_per_s / self.pool.reference.mean_prefill_rate
+        slot_price: float = relative_rate ** (_SPEED_PRICE_EXPONENT * self._occupancy)
         cost = (
             self._inflow_weight * new_tokens * inflow
-            + parameters.OCCUPANCY_WEIGHT * occupancy * occupancy
+            + parameters.OCCUPANCY_WEIGHT * slot_price * occupancy * occupancy
             + parameters.LATENCY_WEIGHT * (TARGET_FIRST_TOKEN_S - slack_s)
         )
         # The floor keeps a fast GPU for long prompts before any load has given it a price.
@@ -207,7 +219,8 @@ class CostModel:
         """
         # A failed round suggests that the cheapest GPUs are contended, so the noise grows.
         candidates, noise = [], round_number * parameters.RANK_NOISE
-        sample = self._sampler.sample_gpus(round_number, now, rng)
+        due_at = self.target_at if self.demand.is_interactive else self.demand.deadline_at
+        sample = self._sampler.sample_gpus(round_number, due_at, now, rng)
         rare_holders = self._sampler.rare_holders
         if round_number == 1 and (flex_gpus := [gpu for gpu in sample if gpu.state.flex_slots]):
             self._flex_weight = 2 * parameters.PREEMPTION_WEIGHT * len(flex_gpus) / len(sample)
@@ -215,6 +228,11 @@ class CostModel:
             if gpu not in excluded and (estimate := self._estimate_offer(gpu, now)):
                 cost, full_probability, failure_probability = estimate
                 rank = cost * (1 + noise * rng.random()) + full_probability
+                rank += _FAILURE_COST * failure_probability
+                if gpu.is_in_partition:
+                    failure_probability /= 2
+                else:
+                    rank += _OTHER_PARTITION_COST * self._occupancy
                 if gpu in rare_holders:
                     rank = 0.0
                 elif gpu in self._asked_gpus:
@@ -258,17 +276,18 @@ class CostModel:
         ):
             return None
         # Routers that trusted an old report would all ask the same GPUs, so it fades to the mean.
-        weight = math.exp((gpu.state_at - now) / parameters.REPORT_TIME_CONSTANT_S)
+        age_s = (now - gpu.state_at) / (_PARTITION_REPORT_FACTOR if gpu.is_in_partition else 1)
+        weight, gpus = math.exp(-age_s / parameters.REPORT_TIME_CONSTANT_S), self.pool.reference
         used_slots: float = state.used_slots
         preempts_flex = state.flex_slots and not 0 < used_slots < open_slots - state.flex_slots
         full_probability = 0.0
         if used_slots >= open_slots:
             # In a busy metro, a slot that has become free is soon taken again.
-            full_probability = max(weight, self.pool.reference.occupancy**2)
-        used_slots = weight * used_slots + (1 - weight) * state.mean_used_slots
-        engine_s = prefill_s + weight * max(
-            0.0, gpu.state_at + state.backlog_ms / 1000 - granted_at
-        )
+            full_probability = max(weight, gpus.occupancy**2)
+        mean_slots = state.mean_used_slots + gpus.occupancy_rise * state.allowed_slots
+        used_slots = weight * used_slots + (1 - weight) * min(mean_slots, state.allowed_slots)
+        engine_s = prefill_s * (1 + min(1.0, used_slots) * state.stream_slowdown)
+        engine_s += max(0.0, gpu.state_at + state.backlog_ms / 1000 - granted_at)
         new_tokens = prompt_tokens - cached_tokens
         cost = self.compute_cost(gpu, granted_at, engine_s, new_tokens, used_slots)
         if preempts_flex:
@@ -277,11 +296,8 @@ class CostModel:
         utilization = state.inflow_tokens_per_s / state.prefill_tokens_per_s
         busy_probability = min(1.0, 2 * (utilization + parameters.MIN_INFLOW_FRACTION))
         time_left_s = self.target_at - granted_at - health.rtt_s
-        late_probability = (
-            busy_probability * (engine_s / time_left_s) ** 2 if engine_s < time_left_s else 1.0
-        )
-        return (
-            cost,
-            full_probability,
-            min(1.0, max((used_slots / open_slots) ** 2, full_probability, late_probability)),
-        )
+        late_probability = 1.0
+        if engine_s < time_left_s:
+            late_probability = (1 - weight / 2) * busy_probability * (engine_s / time_left_s) ** 3
+        slot_probability = min(1.0, used_slots / open_slots) ** max(2, open_slots)
+        return cost, full_probability, max(slot_probability, full_probability, late_probability)

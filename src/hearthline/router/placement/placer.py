@@ -6,10 +6,13 @@ import functools
 from collections import defaultdict
 from collections.abc import Callable
 
+from msgspec.structs import replace
+
 from hearthline.protocol import parameters
 from hearthline.protocol.messages import Priority
 from hearthline.router.decay import DecayingSum, DecayingSums
 from hearthline.router.fleet.fleet import Fleet
+from hearthline.router.fleet.node_link import Gpu
 from hearthline.router.fleet.pools import Pool
 from hearthline.router.fleet.prefixes import PrefixMatch
 from hearthline.router.placement.cost import CostModel
@@ -81,6 +84,11 @@ class Placer:
         if queue := self._flex_queues.get(demand.model):
             queue.record_output(demand, token_count)
 
+    def record_free_slot(self, gpu: Gpu) -> None:
+        """Note the completion of interactive work, which the node reports only when asked."""
+        if used_slots := gpu.state.used_slots:
+            gpu.state = replace(gpu.state, used_slots=used_slots - 1)
+
     def call_soon(self, callback: Callable[[], None]) -> None:
         asyncio.get_running_loop().call_soon(callback)
 
@@ -116,6 +124,11 @@ class Placer:
         max_slot_fraction = parameters.MAX_SLOT_RESERVE_FRACTION
         slot_fraction = min(
             reserve_fraction, compute_headroom_scale(slot_count) * max_slot_fraction
+        )
+        reserve_scale = 1 - shares.measure_slack(slot_count, now)
+        reserve_fraction, slot_fraction = (
+            reserve_scale * reserve_fraction,
+            reserve_scale * slot_fraction,
         )
         if queue_s and not demand.is_starved:
             # The moves after an outage would take every slot that becomes free, ahead of new work.

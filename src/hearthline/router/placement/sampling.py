@@ -1,5 +1,6 @@
 """The GPUs that each round of a search ranks."""
 
+import itertools
 import random
 from collections.abc import Sequence
 
@@ -11,6 +12,10 @@ from hearthline.router.fleet.prefixes import PrefixMatch
 from hearthline.router.placement.demand import Demand
 
 _SAMPLED_HOLDER_COUNT = 16
+_MIN_FAST_FRACTION = 1 / 8
+"""However long its prompt, a request may choose among this part of the GPUs."""
+_SCANS_PER_CANDIDATE = 4
+_FULL_REPORT_LIFETIME_S = 0.7
 
 
 class GpuSampler:
@@ -21,15 +26,23 @@ class GpuSampler:
         "_extra_difficulty",
         "_match",
         "_pool",
+        "_reserve_fraction",
+        "_slot_reserve_fraction",
         "cached_tokens",
         "rare_holders",
         "short_tokens",
     )
 
     def __init__(
-        self, pool: Pool, demand: Demand, match: PrefixMatch, extra_difficulty: float
+        self,
+        pool: Pool,
+        demand: Demand,
+        match: PrefixMatch,
+        extra_difficulty: float,
+        reserve_fraction: float,
+        slot_reserve_fraction: float,
     ) -> None:
-        """`extra_difficulty` enlarges the first sample by that fraction of `SAMPLE_SIZE`."""
+        """`extra_difficulty` enlarges the samples, at most twofold with a value of 1."""
         self.cached_tokens: dict[Gpu, int] = {}
         """The cached tokens of each sampled GPU that holds a prefix."""
         self.rare_holders: Sequence[Gpu] = ()
@@ -40,8 +53,13 @@ class GpuSampler:
         self._demand = demand
         self._match = match
         self._extra_difficulty = extra_difficulty
+        self._reserve_fraction = reserve_fraction
+        self._slot_reserve_fraction = slot_reserve_fraction
 
-    def sample_gpus(self, round_number: int, now: float, rng: random.Random) -> list[Gpu]:
+    def sample_gpus(
+        self, round_number: int, due_at: float, now: float, rng: random.Random
+    ) -> list[Gpu]:
+        """`due_at` is the time by which the first token should reach the router."""
         demand, pool, is_first_round = self._demand, self._pool, round_number == 1
         if gpu := demand.required_gpu:
             return [gpu] if gpu.node.is_open else []
@@ -68,13 +86,9 @@ class GpuSampler:
             fills_reserve = min_rank == parameters.MAX_RESERVE_FRACTION
             if not (is_first_round or (fills_reserve and round_number < parameters.ROUND_COUNT)):
                 min_rank = 0.0
-            size = parameters.SAMPLE_SIZE
-            if is_first_round:
-                # Ranking is a search's main CPU cost, and most idle GPUs suit a short prompt.
-                difficulty = gpus.occupancy**2 + (new_tokens / self.short_tokens) ** 2
-                difficulty += self._extra_difficulty
-                size = max(parameters.PROBE_COUNT, int(size * min(1.0, difficulty)))
-            drawn = () if is_holder_needed else self._draw_gpus(gpus, size, now, rng)
+            drawn: Sequence[Gpu] = ()
+            if not is_holder_needed:
+                drawn = self._draw_gpus(gpus, round_number, new_tokens, due_at, now, rng)
             for gpu in (*holders, *drawn):
                 if holders and (cached_tokens := match.get_cached_tokens(gpu)):
                     self.cached_tokens[gpu] = cached_tokens
@@ -86,10 +100,83 @@ class GpuSampler:
                     sample[gpu] = None
         return list(sample)
 
-    def _draw_gpus(self, gpus: GpuSet, count: int, now: float, rng: random.Random) -> Sequence[Gpu]:
-        if required := self._demand.prompt.features.capabilities:
-            return gpus.sample_kinds(self._pool.select_capable_kinds(required), count, now, rng)
-        return gpus.sample_gpus(count, now, rng)
+    def _draw_gpus(
+        self,
+        gpus: GpuSet,
+        round_number: int,
+        new_tokens: int,
+        due_at: float,
+        now: float,
+        rng: random.Random,
+    ) -> Sequence[Gpu]:
+        """Draw GPUs that appear able to meet `due_at`. The last round draws from all others too."""
+        if now >= gpus.refresh_at:
+            gpus.refresh_statistics(now)
+        speeds, time_left_s = gpus.speed_index.speeds, due_at - now - 2 * gpus.typical_rtt_s
+        # Ranking is a search's main CPU cost, and most free GPUs suit a short prompt.
+        difficulty = min(1.0, (new_tokens / self.short_tokens) ** 2 + self._extra_difficulty)
+        count = round_number * int(parameters.PROBE_COUNT * (1 + difficulty))
+        demand = self._demand
+        if (
+            round_number < parameters.ROUND_COUNT
+            and count < len(speeds)
+            and new_tokens < time_left_s * speeds[-1]
+        ):
+            drawn = self._scan_gpus(gpus, count, round_number, new_tokens, time_left_s, now, rng)
+            if len(drawn) == count:
+                return drawn
+        if required := demand.prompt.features.capabilities:
+            kinds = self._pool.select_capable_kinds(required)
+            return gpus.sample_kinds(kinds, parameters.SAMPLE_SIZE, now, rng)
+        return gpus.sample_gpus(parameters.SAMPLE_SIZE, now, rng)
+
+    def _scan_gpus(
+        self,
+        gpus: GpuSet,
+        count: int,
+        round_number: int,
+        new_tokens: int,
+        time_left_s: float,
+        now: float,
+        rng: random.Random,
+    ) -> list[Gpu]:
+        """Return up to `count` eligible GPUs that are fast enough, and if possible appear free.
+
+        Most of a first round's are from the router's partition.
+        """
+        demand, pool, speeds = self._demand, self._pool, gpus.speed_index.speeds
+        context_tokens = demand.get_context_tokens(pool)
+        fast_speed = speeds[-max(count, int(_MIN_FAST_FRACTION * len(speeds)))]
+        min_speed = min(new_tokens / time_left_s, fast_speed)
+        partition_count = 3 * count // 4 if round_number == 1 else count // 4
+        free: dict[Gpu, None] = {}
+        busy: dict[Gpu, None] = {}
+        for index, limit in (gpus.partition_index, partition_count), (gpus.speed_index, count):
+            for gpu, speed in index.iterate_gpus(min_speed, _SCANS_PER_CANDIDATE * limit, rng):
+                if self._appears_busy(gpu, new_tokens / speed, time_left_s, now):
+                    busy[gpu] = None
+                elif demand.is_eligible(gpu, pool, context_tokens):
+                    free[gpu] = None
+                    if len(free) == limit:
+                        break
+        # The reports on other routers' GPUs are the likeliest to be outdated.
+        others = (gpu for gpu in reversed(busy) if demand.is_eligible(gpu, pool, context_tokens))
+        return [*free, *itertools.islice(others, count - len(free))]
+
+    def _appears_busy(self, gpu: Gpu, prefill_s: float, time_left_s: float, now: float) -> bool:
+        """Return whether `gpu` would probably decline, or be late, without computing a cost."""
+        state, age_s, rank = gpu.state, now - gpu.state_at, gpu.reserve_rank
+        spare_slots = state.allowed_slots - state.used_slots - 1
+        is_full = (
+            spare_slots < 0
+            or spare_slots < self._slot_reserve_fraction * state.allowed_slots - rank
+        )
+        return (
+            (is_full and age_s < _FULL_REPORT_LIFETIME_S)
+            or now < gpu.reserved_until
+            or state.backlog_ms / 1000 - age_s + prefill_s > time_left_s
+            or (rank < self._reserve_fraction and prefill_s > parameters.RESERVED_BACKLOG_S)
+        )
 
     def _is_long(self, gpu: Gpu) -> bool:
         """Return whether the prefill on `gpu` takes longer than `TARGET_FIRST_TOKEN_S`."""

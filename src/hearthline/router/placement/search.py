@@ -68,7 +68,7 @@ class Search:
         self._busy_at = self._demand.started_at + TARGET_BUSY_REPLY_S - _SCHEDULING_DELAY_S
         """When a refusal is due if an overload is already known."""
         self._refuse_at = self._compute_refusal_time() + queue_s
-        self._round_count = self._round_size = 0
+        self._round_count = self._round_size = self._reservation_count = 0
         self._is_advance_scheduled = self._has_waited_for_queued = self._is_round_extended = False
         self._has_reply = self._has_asked_fast_link = False
         self._lowest_cost = math.inf
@@ -222,7 +222,8 @@ class Search:
                 self._start_timer(timeout_at, now)
                 return True
         contention = self._contention
-        may_repeat = contention > 0 and now + self._round_s < self._busy_at
+        may_repeat = contention > 0 or self._reservation_count < parameters.PROBE_COUNT // 2
+        may_repeat &= now + self._round_s < self._busy_at
         is_final = self._round_size and self._demand.is_tenant_overloaded and not may_repeat
         if not is_final and self._start_round(math.inf, now):
             return True
@@ -283,6 +284,10 @@ class Search:
         reservation = self._pending[gpu] = Reservation(self, gpu, demand.deadline_at, now)
         reservation.cost, self._lowest_cost = cost, min(cost, self._lowest_cost)
         self._has_asked_fast_link |= not gpu.node.health.is_gray
+        self._reservation_count, gpu.reserved_until = (
+            self._reservation_count + 1,
+            now + self._round_s,
+        )
         link_delay_s = 2 * gpu.node.health.rtt_s
         time_left_s = demand.deadline_at - now - link_delay_s - parameters.DELIVERY_MARGIN_S
         # After a failed round, or for a cached prefix, the end of a stream is worth a wait.

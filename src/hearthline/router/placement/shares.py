@@ -21,6 +21,11 @@ _LEVELS_LIFETIME_PER_TENANT_S = 0.0003
 _WITHHOLDING_TIME_CONSTANT_S = 5.0
 _RISE_TIME_CONSTANT_S = 1.0
 _MAX_RISE_FRACTION = 0.3
+_OUTCOME_TIME_CONSTANT_S = 2.0
+_MAX_STEADY_REFUSED_FRACTION = 0.1
+_STEADY_RISE_FRACTIONS = 0.02, 0.04
+"""Between these rises of the load, as fractions of the slots, the slack falls to 0."""
+_LENT_HEADROOM_FRACTION = 0.6
 _REFUSAL_TIME_CONSTANT_S = 10.0
 _MARGIN_DEVIATIONS = 3.5
 """A tenant's margin, in standard deviations.
@@ -72,12 +77,36 @@ class SlotShares:
         self._levels_expire_at = self._averaged_at = -math.inf
         self._mean_total = 0.0
         self._withheld_fraction = DecayingSum(_WITHHOLDING_TIME_CONSTANT_S)
+        self._recent_refusals = DecayingSum(_OUTCOME_TIME_CONSTANT_S)
+        self._recent_placements = DecayingSum(_OUTCOME_TIME_CONSTANT_S)
         self._refusal_counts = DecayingSums(_REFUSAL_TIME_CONSTANT_S)
         self._refused_tenants: dict[str, int] = {}
         """The tenants whose margins give them a level, however few slots they hold.
 
         Values are 0.
         """
+
+    def record_search(self, now: float, *, is_placed: bool) -> None:
+        (self._recent_placements if is_placed else self._recent_refusals).add_amount(1, now)
+
+    def measure_slack(self, slot_count: int, now: float) -> float:
+        """Return how little the metro needs its headroom and reserves now, from 0 to 1.
+
+        They protect small tenants from a flood, which shows as rising load or as many refusals.
+        Without one, they would only refuse the random peaks of a load that the GPUs can serve.
+        A small metro fills too quickly for that, and has no slack.
+        """
+        size_factor = min(1.0, 2 * (1 - compute_headroom_scale(slot_count)))
+        if not size_factor:
+            return 0.0
+        refusal_count = self._recent_refusals.get_value(now)
+        refused_fraction = refusal_count / (1 + self._recent_placements.get_value(now))
+        low, high = _STEADY_RISE_FRACTIONS
+        rise_fraction = self._measure_rise(self.get_total(), now) / slot_count
+        pressure = max(
+            refused_fraction / _MAX_STEADY_REFUSED_FRACTION, (rise_fraction - low) / (high - low)
+        )
+        return size_factor * max(0.0, 1 - pressure)
 
     def record_failed_search(self, slot_limit: float, now: float) -> None:
         """Lower the slot limit of a nearly full metro, whose free slots have proved unusable.
@@ -91,6 +120,7 @@ class SlotShares:
 
     def record_refusal(self, tenant: str, now: float) -> None:
         """Note that `is_above_share` has denied a request."""
+        self._recent_refusals.add_amount(1, now)
         if self._refusal_counts.add_amount(tenant, 1, now) > _MIN_LISTED_REFUSAL_COUNT:
             self._refused_tenants[tenant] = 0
 
@@ -146,10 +176,12 @@ class SlotShares:
         back, so the further the slots beyond the limit fill, the smaller a tenant must be.
         """
         total, withheld_fraction = self.get_total(), self._withheld_fraction.get_value(now)
-        slot_limit = limit_factor * compute_slot_limit(slot_count) * (1 - withheld_fraction)
+        slot_limit, slack = compute_slot_limit(slot_count), self.measure_slack(slot_count, now)
+        slot_limit += slack * _LENT_HEADROOM_FRACTION * (slot_count - slot_limit)
+        slot_limit *= limit_factor * (1 - withheld_fraction * (1 - slack))
         # A large metro's small headroom suits a steady load, but a spike would overrun it.
         rise_count = min(self._measure_rise(total, now), _MAX_RISE_FRACTION * slot_count)
-        slot_limit -= rise_count * (1 - compute_headroom_scale(slot_count))
+        slot_limit -= rise_count * (1 - compute_headroom_scale(slot_count)) * (1 - slack)
         if total < slot_limit:
             return False
         if now >= self._levels_expire_at:
