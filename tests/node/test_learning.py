@@ -271,6 +271,15 @@ async def test_throttled_gpu_refuses_the_first_request_of_another_tenant(home):
     assert not isinstance(home.router.reserve(30, tenant_key=2), Pull)
 
 
+def test_slowdown_of_prefills_by_streams_is_learned():
+    model = PrefillModel(build_engine_config(prefill_tokens_per_s=7000))
+    for index in range(60):
+        tokens, has_streams = (500, 2000, 4000)[index % 3], bool(index % 2)
+        features = model.build_features(tokens, 0, has_streams)
+        model.add_sample(features, tokens / 7000 * (1.15 if has_streams else 1.0))
+    assert model.stream_slowdown == pytest.approx(0.15, abs=0.05)
+
+
 @expect_failure_if("has_only_turns", "K860: short prefills at deep positions rescale the curve")
 def test_turns_of_a_long_conversation_keep_the_estimate_of_a_whole_prompt(has_only_turns):
     model = PrefillModel(build_engine_config(prefill_tokens_per_s=7000, context_tokens=32_768))

@@ -87,6 +87,37 @@ def test_tenant_that_is_seldom_refused_may_briefly_exceed_the_level_of_a_flood()
     assert not shares.is_above_share("flood", 100, lambda _: 1, 1.0)
 
 
+def fill_metro(slot_count, occupancy):
+    """Return the shares of one tenant whose searches have kept `occupancy` for ten seconds."""
+    shares = SlotShares()
+    shares.add_local_slots("large", round(occupancy * slot_count))
+    for index in range(1001):
+        shares.record_search(index / 100, is_placed=True)
+        shares.is_above_share("large", slot_count, lambda _: 1, index / 100)
+    return shares
+
+
+@pytest.mark.parametrize(("slot_count", "is_refused"), [(700, True), (2800, False)])
+def test_only_a_large_metro_lends_its_headroom_to_a_steady_load(slot_count, is_refused):
+    shares = fill_metro(slot_count, 0.96)
+    assert shares.is_above_share("large", slot_count, lambda _: 1, 10.0) is is_refused
+
+
+@pytest.mark.parametrize("cause", ["refusals", "failed_searches", "rise"])
+def test_signs_of_a_flood_restore_the_headroom_and_the_reserves(cause):
+    shares = fill_metro(2800, 0.9 if cause == "rise" else 0.96)
+    assert shares.measure_slack(2800, 10.0) > 0.9
+    for _ in range(25):
+        if cause == "refusals":
+            shares.record_refusal("large", 10.0)
+        elif cause == "failed_searches":
+            shares.record_search(10.0, is_placed=False)
+        else:
+            shares.add_local_slots("large", 6)
+    assert shares.measure_slack(2800, 10.0) == 0
+    assert shares.is_above_share("large", 2800, lambda _: 1, 10.0)
+
+
 def test_tenants_with_one_slot_are_neither_visited_nor_sent():
     shares, lookups = SlotShares(), []
     for index in range(15_000):

@@ -99,7 +99,8 @@ class SlotShares:
         size_factor = min(1.0, 2 * (1 - compute_headroom_scale(slot_count)))
         if not size_factor:
             return 0.0
-        refusal_count = self._recent_refusals.get_value(now)
+        # A few placements without a refusal show nothing.
+        refusal_count = 1 + self._recent_refusals.get_value(now)
         refused_fraction = refusal_count / (1 + self._recent_placements.get_value(now))
         low, high = _STEADY_RISE_FRACTIONS
         rise_fraction = self._measure_rise(self.get_total(), now) / slot_count
