@@ -125,3 +125,20 @@ def test_agent_that_reads_late_starts_no_attempt_late(rtt_ms, pause_s):
     run = run_requests(cluster, [create_request()], pause_agent_twice)
     assert (run.violations, run.leaks) == ([], {})
     assert get_status(run.history.requests[0]) == "completed"
+
+
+def test_saturated_owners_refuse_keyed_calls_before_their_entry_gives_up():
+    """K1083. Each owner could serve about 45 requests a second, and gets 80."""
+    requests = create_spike(160, 8, max_retries=0, output_tokens=100)
+    owners = (Metro(name, nodes=8, routers=1, backbone_rtt_ms=80) for name in ("east", "west"))
+    seconds = replay_requests(
+        [replace(each, idempotency_key=each.label) for each in requests],
+        SimulationSettings(router_cpu_speed=0.15),
+        lambda _: asyncio.sleep(3),
+        gpu_classes=FAST_GPUS,
+        metros=(Metro(METRO, nodes=0, routers=3), *owners),
+        forwarding=True,
+    )
+    codes = [record.calls[0].error_code for records in seconds[2:8] for record in records]
+    assert codes.count("metro_unavailable") <= 0.01 * codes.count(None)
+    assert compute_goodput_per_s(seconds[2:8]) >= 50

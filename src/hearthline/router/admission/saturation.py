@@ -23,9 +23,20 @@ _SATURATED_LAG_RATIO = 4
 _FLOOR_DECAY_PER_S = 3.0
 _FLOOR_GROWTH_PER_S = 0.25
 """Relative changes of the floors, while the loop's lag is above that ratio and otherwise."""
+_SATURATED_CORE_FRACTION = 0.85
 _IDLE_LAG_RATIO = 0.2
 _IDLE_CORE_FRACTION = 0.6
 """A core below both has only stalled, and its floors return as fast as they fell."""
+
+
+def _compute_floor_gain_per_s(loop_lag_ratio: float, core_fraction: float) -> float:
+    if loop_lag_ratio > _SATURATED_LAG_RATIO:
+        return -_FLOOR_DECAY_PER_S
+    if loop_lag_ratio > _START_LAG_RATIO and core_fraction > _SATURATED_CORE_FRACTION:
+        # At a longer lag, a keyed request's commit and votes outlast its forwarder's timeout.
+        return -parameters.LAG_GAIN_PER_S * math.log(loop_lag_ratio / _START_LAG_RATIO)
+    is_idle = loop_lag_ratio < _IDLE_LAG_RATIO and core_fraction < _IDLE_CORE_FRACTION
+    return _FLOOR_DECAY_PER_S if is_idle else _FLOOR_GROWTH_PER_S
 
 
 class CommitLag:
@@ -144,9 +155,7 @@ class WorkLimiter:
         )
         self._updated_at, self._updated_cpu_s = now, cpu_s
         lag_ratio = max(lag_ratios := self._get_lag_ratios(now))
-        gain = -_FLOOR_DECAY_PER_S if lag_ratios[0] > _SATURATED_LAG_RATIO else _FLOOR_GROWTH_PER_S
-        if lag_ratios[0] < _IDLE_LAG_RATIO and core_fraction < _IDLE_CORE_FRACTION:
-            gain = _FLOOR_DECAY_PER_S
+        gain = _compute_floor_gain_per_s(lag_ratios[0], core_fraction)
         scale = self._floor_scale * math.exp(gain * step_s)
         self._floor_scale = scale = min(max(_MIN_FLOOR_SCALE, scale), 1.0)
         is_counted = self.is_lagging or lag_ratio > _START_LAG_RATIO
