@@ -2,20 +2,18 @@
 
 import contextlib
 import functools
-import math
-from collections import defaultdict
 from collections.abc import Callable, Iterator
 
 from msgspec.structs import replace
 
 from hearthline.journal.records import Prompt
-from hearthline.protocol import parameters
 from hearthline.protocol.capabilities import PromptFeatures
 from hearthline.protocol.errors import Failure, RequestError
 from hearthline.protocol.messages import Priority
 from hearthline.protocol.parameters import TARGET_FIRST_TOKEN_S
 from hearthline.router import failures
 from hearthline.router.admission.counters import MetroCounters
+from hearthline.router.admission.load import LoadControl
 from hearthline.router.admission.permits import (
     MIN_REQUEST_MEMORY_BYTES,
     AdmissionPermit,
@@ -23,17 +21,12 @@ from hearthline.router.admission.permits import (
     compute_work,
     estimate_memory_bytes,
 )
-from hearthline.router.admission.rate_limits import TokenBucket
 from hearthline.router.admission.refusals import (
-    MAX_FAILURE_COUNT,
     MAX_RETRY_AFTER_S,
-    Shedding,
-    compute_retry_after_s,
 )
-from hearthline.router.admission.saturation import CommitLag, WorkLimiter
+from hearthline.router.admission.saturation import CommitLag
 from hearthline.router.fleet.fleet import Fleet
 from hearthline.router.fleet.pools import Pool
-from hearthline.router.placement.cost import SPILL_RESERVE_FACTOR
 from hearthline.router.placement.demand import Demand, compute_deadline_s
 from hearthline.router.placement.token_bounds import count_min_tokens
 from hearthline.router.policy import RequestPolicy
@@ -41,13 +34,6 @@ from hearthline.runtime import Runtime
 
 _SUSPECTED_OVERFLOW_RATIO = 2
 """The estimated size, in contexts, above which a prompt is decoded again for its lower bound."""
-_DOUBTFUL_WORK_PER_S = 20
-_DOUBTFUL_WORK_BURST = 200
-"""The budget for parsing bodies whose headers predict a refusal, in small requests.
-
-A body can still show a long deadline, another model or an error, so a few are decided exactly.
-"""
-_OTHER_MODEL_MEMORY_S = 60.0
 
 
 def check_context(prompt: Prompt, context_tokens: int) -> Failure | None:
@@ -62,7 +48,7 @@ def check_context(prompt: Prompt, context_tokens: int) -> Failure | None:
 
 
 class AdmissionControl:
-    """Decides whether the load of the router and of the fleet allows a tenant's new request."""
+    """Decides whether the router and the fleet can take a tenant's new request."""
 
     def __init__(
         self,
@@ -81,63 +67,19 @@ class AdmissionControl:
         self._fleet = fleet
         self._counters = counters
         self._allocations = allocations
-        self._commit_lag = commit_lag
-        self._get_weight = get_weight
         self._has_fixed_metro = has_fixed_metro
-        self._rng = runtime.rng
-        self._sheds_load = sheds_load
-        self._limiter = WorkLimiter(self._get_lag_ratios, runtime.get_cpu_time)
-        """Limits the work that this router commits."""
-        self._entry_limiter = WorkLimiter(
-            lambda now: (self._get_lag_ratios(now)[0], 0.0), runtime.get_cpu_time
+        self._add_jitter = runtime.add_jitter
+        self._load = LoadControl(
+            fleet,
+            counters,
+            allocations,
+            commit_lag,
+            get_weight,
+            has_fixed_metro,
+            runtime,
+            sheds_load=sheds_load,
         )
-        """Limits all work of a router that forwards. A slow journal is no reason to refuse that."""
-        self._forwarded_work = 0
-        self._paused_until: dict[str, float] = {}
-        self._full_models: dict[str, str] = {}
-        """The model for which each tenant was last above its share. Headers do not name one."""
-        self._other_work_times: dict[str, float] = {}
-        """When each of those tenants last sent flex work, or named another model."""
-        self._doubtful_budget = TokenBucket()
-        self._slot_sheddings = defaultdict[str, Shedding](Shedding)
-        """By model."""
-
-    def check_headers(
-        self,
-        tenant: str,
-        byte_count: int,
-        now: float,
-        *,
-        is_retry: bool,
-        may_forward: bool,
-        outage: Failure | None,
-    ) -> Failure | None:
-        """Return a refusal that needs no body. `outage` is `Readiness.find_refusal`."""
-        allocations, work = self._allocations, compute_work(byte_count)
-        limiter = self._entry_limiter if may_forward else self._limiter
-        if outage and not may_forward and not self._take_doubtful_budget(work, now):
-            return self._refuse_for_outage(limiter, outage, now)
-        if tenant in allocations.flex_memory.amounts and not (
-            limiter.is_lagging and allocations.refusals.is_overloaded(tenant, now)
-        ):
-            return None  # Only the body shows whether this is more flex work, which waits instead.
-        has_stalled = self._fleet.loop_lag.get_stall_s(now) > TARGET_FIRST_TOKEN_S
-        if has_stalled and not self._take_doubtful_budget(work, now):
-            return self._refuse_for_outage(limiter, failures.ROUTER_STALLED, now)
-        model = "" if may_forward else self._full_models.get(tenant, "")
-        if is_retry and (failure := self._check_retry(limiter, tenant, model, now)):
-            return failure
-        # A lagging router does not parse what it would probably refuse as it did a moment ago.
-        if limiter.is_lagging and now < self._paused_until.get(tenant, 0.0):
-            return self._refuse_request(failures.ROUTER_BUSY, tenant, now)
-        is_above_share = model and self._predict_share(tenant, model, now)
-        if is_above_share and not self._take_doubtful_budget(work, now):
-            self._counters.shares_by_model[model].record_refusal(tenant, now)
-            return self._refuse_for_share(tenant, model, now, is_retry=is_retry)
-        if failure := self._check_work(limiter, tenant, work, now, is_retry=is_retry):
-            return failure
-        limiter.unparsed_work += work
-        return None
+        self.check_headers = self._load.check_headers
 
     def admit_request(
         self,
@@ -153,10 +95,9 @@ class AdmissionControl:
         is_retry: bool = False,
     ) -> AdmissionPermit | Failure:
         """Return what the request holds until its end, or its refusal."""
-        # The bodies whose headers one iteration of the event loop has read are parsed together.
-        self._limiter.unparsed_work = self._entry_limiter.unparsed_work = 0
-        may_spill, work = not self._has_fixed_metro(tenant), compute_work(byte_count)
+        may_spill = not self._has_fixed_metro(tenant)
         now, is_flex = self._allocations.get_time(), policy.is_flex
+        self._load.record_body(tenant, model, now, is_flex=is_flex)
         if is_flex and (own_pool := self._fleet.get_pool(model)):
             # Neighbours' homes pull flex work only while the metro has none of its own.
             get_tokens = functools.partial(
@@ -174,10 +115,8 @@ class AdmissionControl:
         # Its TLS handshake may have waited for all of a stall, unseen by `waited_s`.
         stall_s = loop_lag.get_stall_s(received_at)
         if max(backlog_wait_s, stall_s) > max(deadline_s, TARGET_FIRST_TOKEN_S):
-            self._record_refused_work(work, now)
+            self._load.record_refused_body(byte_count, now)
             return failures.ROUTER_STALLED
-        if is_flex or self._full_models.get(tenant, model) != model:
-            self._other_work_times[tenant] = now
         demand = Demand(
             tenant,
             model,
@@ -193,20 +132,11 @@ class AdmissionControl:
         )
         if is_flex:
             if failure := self._check_flex_load(pool, demand, byte_count, now):
-                return replace(failure, retry_after_ms=self._draw_delay_ms(MAX_RETRY_AFTER_S))
-        elif is_retry and (failure := self._check_retry(self._limiter, tenant, model, now)):
-            # A forwarded or a keyed retry has not been refused from its headers.
-            self._record_refused_work(work, now)
-            self._full_models[tenant] = model
+                return replace(
+                    failure, retry_after_ms=round(1000 * self._add_jitter(MAX_RETRY_AFTER_S))
+                )
+        elif failure := self._load.check_request(pool, demand, byte_count, now, is_retry=is_retry):
             return failure
-        elif failure := self._check_interactive_load(pool, demand, byte_count, now, is_retry):
-            self._record_refused_work(work, now)
-            self._paused_until[tenant] = now + parameters.TARGET_LOOP_LAG_S
-            return failure
-        else:
-            weight = self._get_weight(tenant)
-            self._limiter.record_work(tenant, work, weight, now)
-            self._entry_limiter.record_work(tenant, work, weight, now)
         shares = self._counters.get_shares(model, is_flex)
         return AdmissionPermit(self._allocations, shares, pool, demand, byte_count)
 
@@ -214,28 +144,23 @@ class AdmissionControl:
     def hold_forwarded(self, tenant: str, byte_count: int, policy: RequestPolicy) -> Iterator[None]:
         """Admit a request while it waits for another metro's answer, or raise `RequestError`."""
         allocations, is_flex = self._allocations, policy.is_flex
-        self._entry_limiter.unparsed_work = 0
         work = 0 if is_flex else compute_work(byte_count)
         now, memory = (
             allocations.get_time(),
             allocations.flex_memory if is_flex else allocations.memory,
         )
         if not allocations.has_memory(tenant, byte_count, is_flex=is_flex):
-            raise RequestError(self._refuse_request(failures.ROUTER_BUSY, tenant, now))
-        if work:
-            self._entry_limiter.record_work(tenant, work, self._get_weight(tenant), now)
+            raise RequestError(self._load.refuse_request(failures.ROUTER_BUSY, tenant, now))
         resident = allocations.flex_resident if is_flex else allocations.resident
         resident.add_amount(tenant, resident_bytes := estimate_memory_bytes(byte_count))
         memory.add_amount(tenant, byte_count := max(byte_count, MIN_REQUEST_MEMORY_BYTES))
-        allocations.starting_work.add_amount(tenant, work)
-        self._forwarded_work += work
+        self._load.start_forwarding(tenant, work, now)
         try:
             yield
         finally:
-            self._forwarded_work -= work
             resident.add_amount(tenant, -resident_bytes)
             memory.add_amount(tenant, -byte_count)
-            allocations.starting_work.add_amount(tenant, -work)
+            self._load.finish_forwarding(tenant, work)
 
     @contextlib.contextmanager
     def hold_election(self, tenant: str, policy: RequestPolicy) -> Iterator[None]:
@@ -311,99 +236,6 @@ class AdmissionControl:
             model, missing, features.get_field(missing[0])
         )
 
-    def _take_doubtful_budget(self, work: int, now: float) -> bool:
-        budget = self._doubtful_budget
-        return budget.take_token(_DOUBTFUL_WORK_PER_S, _DOUBTFUL_WORK_BURST, now, work)
-
-    def _record_refused_work(self, work: int, now: float) -> None:
-        self._limiter.record_refused_work(work, now)
-        self._entry_limiter.record_refused_work(work, now)
-
-    def _check_work(
-        self, limiter: WorkLimiter, tenant: str, work: int, now: float, *, is_retry: bool
-    ) -> Failure | None:
-        budget, weight = self._allocations.starting_work, self._get_weight(tenant)
-        total_work = parameters.MAX_STARTING_WORK - budget.free_amount
-        if limiter is self._limiter:
-            total_work -= self._forwarded_work
-        if limiter.is_limited(tenant, weight, total_work, now):
-            if not is_retry:
-                limiter.shedding.record_refusal(limiter.get_level(tenant, weight, now), now)
-            overload_s = limiter.shedding.get_duration_s(now)
-            return self._refuse_request(failures.ROUTER_BUSY, tenant, now, overload_s)
-        if not budget.has_capacity(tenant, work):
-            return self._refuse_request(failures.ROUTER_BUSY, tenant, now)
-        return None
-
-    def _check_interactive_load(
-        self, pool: Pool, demand: Demand, byte_count: int, now: float, is_retry: bool
-    ) -> Failure | None:
-        tenant, allocations = demand.tenant, self._allocations
-        if not allocations.has_memory(tenant, byte_count, is_flex=False):
-            return self._refuse_request(failures.ROUTER_BUSY, tenant, now)
-        if not self._sheds_load:
-            return None
-        work = compute_work(byte_count)
-        if failure := self._check_work(self._limiter, tenant, work, now, is_retry=is_retry):
-            return failure
-        failure_count = allocations.search_throttle.count_failures(demand, now)
-        if failure_count > MAX_FAILURE_COUNT:
-            return self._refuse_request(failures.FLEET_BUSY, tenant, now)
-        shares = self._counters.shares_by_model[demand.model]
-        demand.is_tenant_overloaded |= failure_count > MAX_FAILURE_COUNT / 2
-        demand.is_tenant_overloaded |= allocations.search_throttle.is_congested(demand.model, now)
-        demand.is_tenant_overloaded |= shares.is_saturating(tenant, pool.local.slot_count, now)
-        demand.is_above_share = self._is_above_share(tenant, demand.model, pool, 1.0, now)
-        if demand.is_above_share:
-            shares.record_refusal(tenant, now)
-        if demand.is_above_share and not (demand.may_spill and _can_spill(pool, now)):
-            self._full_models[tenant] = demand.model
-            return self._refuse_for_share(tenant, demand.model, now, is_retry=is_retry)
-        return None
-
-    def _predict_share(self, tenant: str, model: str, now: float) -> bool:
-        """Return whether the tenant's request is probably for `model`, and above its share."""
-        if now < self._other_work_times.get(tenant, -math.inf) + _OTHER_MODEL_MEMORY_S:
-            return False
-        return self._lacks_slots(tenant, model, 1.0, now)
-
-    def _lacks_slots(self, tenant: str, model: str, factor: float, now: float) -> bool:
-        pool = self._fleet.get_pool(model)
-        if not pool or (_can_spill(pool, now) and not self._has_fixed_metro(tenant)):
-            return False
-        return self._is_above_share(tenant, model, pool, factor, now)
-
-    def _get_slot_level(self, tenant: str, model: str) -> float:
-        slot_count = self._counters.shares_by_model[model].get_count(tenant)
-        return (slot_count + 1) / self._get_weight(tenant)
-
-    def _is_above_share(
-        self, tenant: str, model: str, pool: Pool, factor: float, now: float
-    ) -> bool:
-        shares = self._counters.shares_by_model[model]
-        return shares.is_above_share(tenant, pool.local.slot_count, self._get_weight, now, factor)
-
-    def _check_retry(
-        self, limiter: WorkLimiter, tenant: str, model: str, now: float
-    ) -> Failure | None:
-        """Refuse a retry unless the router and the fleet have capacity to spare.
-
-        A retry has missed the target, and must not take the place of a request that has not.
-        """
-        work_level = limiter.get_level(tenant, self._get_weight(tenant), now)
-        slots, factor = self._slot_sheddings.get(model), 1 - parameters.MAX_RESERVE_FRACTION
-        if slots and slots.is_retry_displacing(self._get_slot_level(tenant, model), now):
-            overload_s = slots.get_duration_s(now)
-        elif limiter.shedding.is_retry_displacing(work_level, now):
-            overload_s = limiter.shedding.get_duration_s(now)
-        elif self._allocations.refusals.is_overloaded(tenant, now) or (
-            self._full_models.get(tenant) == model and self._lacks_slots(tenant, model, factor, now)
-        ):
-            overload_s = 0.0
-        else:
-            return None
-        return self._add_retry_delay(failures.RETRY_REFUSED, tenant, now, overload_s)
-
     def _check_flex_load(
         self, pool: Pool, demand: Demand, byte_count: int, now: float
     ) -> Failure | None:
@@ -417,49 +249,3 @@ class AdmissionControl:
         reservable_bytes = self._counters.compute_reservable_bytes(demand.tenant)
         wait_s = max(wait_s, backlog.estimate_space_wait_s(reservable_bytes))
         return failures.describe_flex_wait(wait_s, deadline_s) if wait_s > deadline_s else None
-
-    def _get_lag_ratios(self, now: float) -> tuple[float, float]:
-        if not self._sheds_load:
-            return 0.0, 0.0
-        return (
-            self._fleet.loop_lag.standing_lag_s / parameters.TARGET_LOOP_LAG_S,
-            self._commit_lag.get_lag_s(now) / parameters.TARGET_COMMIT_LAG_S,
-        )
-
-    def _refuse_for_outage(self, limiter: WorkLimiter, failure: Failure, now: float) -> Failure:
-        limiter.shedding.record_outage(now - self._fleet.loop_lag.get_stall_s(now), now)
-        delay_s = compute_retry_after_s(limiter.shedding.get_duration_s(now))
-        return replace(failure, retry_after_ms=self._draw_delay_ms(delay_s))
-
-    def _refuse_for_share(self, tenant: str, model: str, now: float, *, is_retry: bool) -> Failure:
-        shedding = self._slot_sheddings[model]
-        if not is_retry:
-            shedding.record_refusal(self._get_slot_level(tenant, model), now)
-        return self._refuse_request(failures.FLEET_BUSY, tenant, now, shedding.get_duration_s(now))
-
-    def _refuse_request(
-        self, failure: Failure, tenant: str, now: float, overload_s: float = 0.0
-    ) -> Failure:
-        self._allocations.refusals.record_refusal(tenant, now)
-        return self._add_retry_delay(failure, tenant, now, overload_s)
-
-    def _add_retry_delay(
-        self, failure: Failure, tenant: str, now: float, overload_s: float
-    ) -> Failure:
-        """`overload_s` is the duration of the `Shedding` that causes the refusal, if any does."""
-        delay_s = self._allocations.refusals.get_retry_after_s(tenant, now)
-        delay_s = max(delay_s, compute_retry_after_s(overload_s))
-        return replace(failure, retry_after_ms=self._draw_delay_ms(delay_s))
-
-    def _draw_delay_ms(self, mean_s: float) -> int:
-        """Return a random retry delay. SDKs obey it exactly, so it must carry the jitter."""
-        return round(1000 * mean_s * (0.5 + self._rng.random()))
-
-
-def _can_spill(pool: Pool, now: float) -> bool:
-    """Return whether the neighbouring metros have free slots.
-
-    The limit is below the nodes' slot reserve, near which most searches would fail.
-    """
-    reserve_fraction = SPILL_RESERVE_FACTOR * parameters.MAX_RESERVE_FRACTION
-    return pool.neighbours.get_occupancy(now) < 1 - reserve_fraction
