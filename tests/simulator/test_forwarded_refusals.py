@@ -3,19 +3,21 @@
 import asyncio
 
 import pytest
+from msgspec.structs import replace
 
 from hearthline.protocol.errors import RequestError
 from hearthline.router.failures import JOURNAL_UNAVAILABLE, ROUTER_STALLED
 from hearthline.store import keys
-from hearthline.testbed.scenario import Metro
+from hearthline.testbed.scenario import Event, Metro
 from tests.support.simulation.failover import measure_overlap_s
 from tests.support.simulation.forwarding import (
+    create_fleet,
     create_requests,
     set_weights,
     submit_once,
     submit_to_busy_metros,
 )
-from tests.support.simulator import create_cluster
+from tests.support.simulator import create_cluster, run_requests
 
 
 @pytest.mark.parametrize("seed", range(3))
@@ -88,3 +90,23 @@ def test_request_runs_once_if_its_refused_record_is_adopted(router_id):
     cluster.journals["east"].observers.append(kill_owner_at_creation)
     assert cluster.scheduler.run(submit_to_full_journal()) == 0
     assert killed_names
+
+
+@pytest.mark.parametrize("entry_metro", ["entry", "west"])
+def test_requests_leave_a_metro_soon_after_its_journal_stops_committing(entry_metro):
+    """K1963."""
+    cluster = create_fleet(Event(2, "partition", "west", "journal", count=2, for_s=5))
+    requests = [
+        replace(each, row=replace(each.row, metro=entry_metro))
+        for each in create_requests(175, interval_ms=20, output_tokens=2)
+    ]
+    history = run_requests(cluster, requests).history
+    failed = [each for each in history.requests if each.calls[0].http_status == 503]
+    assert 0 < max(each.scheduled_at for each in failed) - history.started_at - 2 < 0.55
+
+
+def test_only_metro_keeps_accepting_while_its_commits_pause():
+    cluster = create_fleet(Event(2, "pause", "east", "journal", share=1, for_s=0.45))
+    requests = create_requests(150, interval_ms=20, output_tokens=2)
+    history = run_requests(cluster, requests, lambda: set_weights(cluster, east=1, west=0)).history
+    assert 503 not in {each.calls[0].http_status for each in history.requests}

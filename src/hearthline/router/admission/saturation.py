@@ -47,6 +47,7 @@ class CommitLag:
         self._last_duration_s = 0.0
         self._newest_start_at = -math.inf
         """The latest start of a write that has had a result."""
+        self._committed_at = -math.inf
 
     def start_write(self, request_id: str, now: float) -> None:
         self._started_at_by_id[request_id] = now
@@ -59,6 +60,14 @@ class CommitLag:
 
     def finish_write(self, request_id: str) -> None:
         del self._started_at_by_id[request_id]
+
+    def record_commit(self, now: float) -> None:
+        self._committed_at = now
+
+    def measure_silence_s(self, now: float) -> float:
+        """Return how long several writes have been pending without any commit."""
+        start_times = itertools.islice(self._started_at_by_id.values(), _IGNORED_WRITE_COUNT, None)
+        return now - max(next(start_times, now), self._committed_at)
 
     def get_lag_s(self, now: float) -> float:
         """Count a wait only while writes are pending, and the latest try was as slow.

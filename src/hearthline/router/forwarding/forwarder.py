@@ -1,6 +1,6 @@
 """Takes a client's new request to a metro that accepts it."""
 
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Sequence
 
 from msgspec.structs import replace
 
@@ -101,9 +101,14 @@ class Forwarder:
             if target.router and is_overdue:
                 refusals.append(Refusal(Target(self._metro), failures.ROUTER_STALLED))
                 break
+            has_alternative = not refusals and self._has_alternative(submission, metros, target)
             try:
                 if target.router:
-                    return await self._submit_remotely(target.router, submission, backlog_wait_s)
+                    return await self._submit_remotely(
+                        target.router, submission, backlog_wait_s, has_alternative
+                    )
+                if has_alternative:
+                    self._owner.check_journal_progress()
                 return await self._owner.submit_request(submission)
             except RequestError as error:
                 is_reply_lost = isinstance(error, _MayBeRunningError)
@@ -157,8 +162,23 @@ class Forwarder:
             return list_gpu_limits(self._fleet.get_pool(model))
         return self._metros.list_gpu_limits(metro, model)
 
+    def _has_alternative(
+        self, submission: Submission, metros: Sequence[str], target: Target
+    ) -> bool:
+        """Return whether the metro that follows `target` would probably accept `submission`."""
+        model, metro = submission.model, next((m for m in metros if m != target.metro), None)
+        if not metro or submission.is_flex:
+            return False
+        if metro != self._metro:
+            return self._metros.has_capacity(metro, model)
+        return bool(self.select_target(metro, model, ())) and not self.is_busy(metro, model)
+
     async def _submit_remotely(
-        self, router: RemoteRouter, submission: Submission, backlog_wait_s: float
+        self,
+        router: RemoteRouter,
+        submission: Submission,
+        backlog_wait_s: float,
+        has_alternative: bool,
     ) -> RequestHandle:
         """`backlog_wait_s` counts against the deadline, because the owner cannot see this stall."""
         if self._readiness.is_draining and not submission.is_drain_exempt:
@@ -171,7 +191,7 @@ class Forwarder:
         )
         get_time = self._runtime.get_time
         time_left_s = submission.received_at + _compute_answer_timeout_s(submission) - get_time()
-        call = ForwardedCall(self._runtime, self._metros, router)
+        call = ForwardedCall(self._runtime, self._metros, router, has_alternative)
         unavailability = failures.describe_unavailable_metro(router.metro)
         try:
             with self._admission.hold_forwarded(

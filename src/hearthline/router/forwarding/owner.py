@@ -35,6 +35,8 @@ from hearthline.router.rpc.peers import Peers
 from hearthline.router.rpc.queries import Operation, Query, RelaySink
 from hearthline.router.submission.local import LocalSubmitter
 
+_MAX_JOURNAL_SILENCE_S = 0.25
+
 
 def is_submission_overdue(submission: Submission, age_s: float) -> bool:
     """Return whether it is too late to start a forwarded submission that has waited `age_s`."""
@@ -65,6 +67,19 @@ class Owner:
         self._clock_id = int.from_bytes(dependencies.runtime.generate_secret(7))
         peers.register_handler(GET_STATUS, self._get_status)
         peers.register_stream_handler(SUBMIT, self._serve_submission)
+
+    def check_journal_progress(self) -> None:
+        """Refuse a submission that another metro can take, while no write commits here.
+
+        A failed journal is known only after a timeout, and each request before that would fail.
+        """
+        now = self._dependencies.runtime.get_time()
+        silence_s = self._dependencies.commit_lag.measure_silence_s(now)
+        loop_lag = self._dependencies.fleet.loop_lag
+        if silence_s > _MAX_JOURNAL_SILENCE_S and not loop_lag.has_stalled_since(
+            now - silence_s, now
+        ):
+            raise RequestError(failures.JOURNAL_UNAVAILABLE)
 
     async def submit_request(
         self,
@@ -136,6 +151,8 @@ class Owner:
         )
         try:
             self._check_submission(submission, forwarded.clock_id, call.caller_metro)
+            if forwarded.has_alternative:
+                self.check_journal_progress()
             handle = await self.submit_request(submission, lambda: call.send_item(RepeatNotice()))
         except RequestError as error:
             return SubmissionAnswer(self._build_report(), error.failure)

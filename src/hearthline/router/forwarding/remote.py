@@ -23,7 +23,13 @@ _REPEAT_TIMEOUT_S = 2.7
 class ForwardedCall:
     """One `SUBMIT` call, which outlasts the wait for its answer."""
 
-    def __init__(self, runtime: Runtime, metros: RemoteMetros, router: RemoteRouter) -> None:
+    def __init__(
+        self,
+        runtime: Runtime,
+        metros: RemoteMetros,
+        router: RemoteRouter,
+        has_alternative: bool = False,
+    ) -> None:
         create_future = asyncio.get_running_loop().create_future
         self.metro, self.address = router.metro, router.address
         self.confirmation: asyncio.Future[bool] = create_future()
@@ -31,6 +37,7 @@ class ForwardedCall:
         self._runtime = runtime
         self._metros = metros
         self._router = router
+        self._has_alternative = has_alternative
         self._answer: asyncio.Future[SubmissionAnswer | PeerUnavailableError] = create_future()
         self._task: asyncio.Task[Outcome | Failure | None] | None = None
         self._timeout: asyncio.Timeout | None = None
@@ -74,7 +81,9 @@ class ForwardedCall:
     async def _run_call(self, submission: Submission) -> Outcome | Failure | None:
         unanswered: PeerUnavailableError = PeerReplyLostError()
         try:
-            return await self._metros.submit(self._router, submission, self._handle_item)
+            return await self._metros.submit(
+                self._router, submission, self._handle_item, self._has_alternative
+            )
         except PeerUnavailableError as error:
             unanswered = type(error)()  # Its traceback would keep the prompt.
         except RequestError as error:

@@ -73,6 +73,8 @@ class ForwardedSubmission(_Fields, frozen=True):
     submission: Submission
     """Here `received_at` is on the callee's clock, and earlier by the reply's travel time."""
     clock_id: int
+    has_alternative: bool = False
+    """Whether another metro would probably accept the submission after a refusal."""
 
 
 class SubmissionAnswer(_Fields, frozen=True, tag=1):

@@ -236,6 +236,12 @@ class RemoteMetros:
     def _is_answering(self, router: RemoteRouter) -> bool:
         return self._peers.measure_quiet_s(router.address) <= router.round_trip_s + _MAX_QUIET_S
 
+    def has_capacity(self, metro: str, model: str) -> bool:
+        """Return whether a ready router of `metro` has `model`, and none is refusing it."""
+        routers = self._routers.get(metro, {}).values()
+        is_served = any(each.is_ready and self._may_serve(each, model) for each in routers)
+        return is_served and not self.is_busy(metro, model)
+
     def is_busy(self, metro: str, model: str) -> bool:
         routers = self._routers[metro].values()
         return any(model in router.load.busy_models and not router.is_spare for router in routers)
@@ -255,6 +261,7 @@ class RemoteMetros:
         router: RemoteRouter,
         submission: Submission,
         handle_item: Callable[[SubmissionItem], None],
+        has_alternative: bool,
     ) -> Outcome | None:
         """Run the `SUBMIT` call. Its `SubmissionAnswer` always goes to `handle_item`.
 
@@ -286,7 +293,7 @@ class RemoteMetros:
                 reply_delay_s=router.reply_delay_s,
                 route=Route(submission.route.digest, submission.route.metro),
             )
-            forwarded = ForwardedSubmission(submission, router.clock_id or 0)
+            forwarded = ForwardedSubmission(submission, router.clock_id or 0, has_alternative)
             response = await self._peers.call_stream(
                 router.address, SUBMIT, forwarded, receive_item, metro=router.metro
             )

@@ -71,6 +71,7 @@ class Write(Generic[_T]):
             return
         self.stop()
         if error is None:
+            context.dependencies.commit_lag.record_commit(now)
             self._handle_commit(result.result())
         elif was_never_sent:
             context.handle_event(events.CreationDropped(failures.JOURNAL_UNAVAILABLE))
