@@ -94,13 +94,20 @@ class Recovery:
             has_orphans = await self._sweep_records(pass_index)
             pass_index = pass_index + 1 if has_orphans else 0
 
-    async def take_over_request(self, current: VersionedRecord, *, needs_node: bool) -> bool:
+    async def take_over_request(
+        self, current: VersionedRecord, *, needs_node: bool, is_owner_down: bool = False
+    ) -> bool:
         """Claim a request although its owner may be alive, and return whether that succeeded.
 
-        With `needs_node`, do so only if this router can continue it without a restart.
+        With `needs_node`, do so only if this router can continue it without a restart. If two
+        routers have lost the owner (`is_owner_down`), a link that seems to work is proof enough.
         """
         node_id = current.record.node_id or current.record.previous_node_id
-        if needs_node and not (await self.probe_node(node_id) if node_id else self._fleet.nodes):
+        node = self._fleet.nodes.get(node_id or "")
+        needs_probe = needs_node and not (
+            is_owner_down and node and not node.health.is_unresponsive
+        )
+        if needs_probe and not (await self.probe_node(node_id) if node_id else self._fleet.nodes):
             return False
         # A committed claim must be adopted even if the caller is cancelled.
         task = self._runtime.spawn_task(self._adopt_request(current, is_forced=True))

@@ -275,7 +275,10 @@ class Resolver:
                 query = replace(query, unreachable_addresses=())
                 if is_foreign and (is_lost or tried_at - stalled_at > _TAKEOVER_DELAY_S):
                     needs_node = query.operation not in _CANCEL_OPERATIONS
-                    if await self._recovery.take_over_request(found, needs_node=needs_node):
+                    is_down = is_lost and owner and self._peers.is_unreachable(owner.link_address)
+                    if await self._recovery.take_over_request(
+                        found, needs_node=needs_node, is_owner_down=bool(is_down and query.cursor)
+                    ):
                         stalled_at = get_time()
                         continue
                 if answer := await self._query_owner(
