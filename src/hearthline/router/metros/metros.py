@@ -234,9 +234,7 @@ class RemoteMetros:
         return self._runtime.rng.choices(candidates, weights)[0] if candidates else None
 
     def _is_answering(self, router: RemoteRouter) -> bool:
-        peers, address = self._peers, router.address
-        is_quiet = peers.measure_quiet_s(address) > router.round_trip_s + _MAX_QUIET_S
-        return not (peers.is_traffic_overdue(address) or is_quiet)
+        return self._peers.measure_quiet_s(router.address) <= router.round_trip_s + _MAX_QUIET_S
 
     def has_capacity(self, metro: str, model: str) -> bool:
         """Return whether a ready router of `metro` has `model`, and none is refusing it."""

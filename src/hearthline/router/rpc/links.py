@@ -37,10 +37,6 @@ _SUSPECT_TICK_COUNT = _PING_TICK_COUNT + 2
 _KEEP_ALIVE_TICK_COUNT = round(2.0 / TICK_INTERVAL_S)
 _CALLEE_TIMEOUT_TICK_COUNT = round(5.0 / TICK_INTERVAL_S)
 _IDLE_TICK_COUNT = round(10.0 / TICK_INTERVAL_S)
-_MIN_GAP_S = 0.07
-"""A callee relays its chunks together, after each poll of its homes' links."""
-_STREAM_GAP_S = 3.0
-"""Several times a stream's mean gap. N streams are overdue after an Nth of it."""
 
 CountsHandler: TypeAlias = Callable[[str, Counters, float], None]
 """Takes a router's ID, its counters and the time."""
@@ -142,8 +138,6 @@ class CallerLink:
         """The ticks since the last call or ping."""
         self.awaited_since: float | None = None
         """When the first call began that no message has followed."""
-        self._quiet_since: float | None = None
-        """The first check since the last message, so that no message has to read the clock."""
         self.has_answered = asyncio.Event()
         """Set by the first `PeerPong`, or when the link is closed."""
         link.send(PeerPing())
@@ -171,13 +165,6 @@ class CallerLink:
     def is_silent(self) -> bool:
         return self._silent_tick_count >= _SUSPECT_TICK_COUNT
 
-    def is_traffic_overdue(self, now: float) -> bool:
-        """Return whether the link has been quiet for longer than its streams' chunks allow."""
-        if self._quiet_since is None or not self._calls:
-            self._quiet_since = now
-            return False
-        return now - self._quiet_since > max(_MIN_GAP_S, _STREAM_GAP_S / len(self._calls))
-
     def handle_tick(self) -> None:
         self._unsent_tick_count += 1
         if self._input.has_grown():
@@ -203,7 +190,7 @@ class CallerLink:
             self.link.send(PeerPing(counters))
 
     def handle_message(self, message: Message) -> None:
-        self._silent_tick_count, self.awaited_since, self._quiet_since = 0, None, None
+        self._silent_tick_count, self.awaited_since = 0, None
         if isinstance(message, StreamItem):
             call = self._calls.get(message.handle)
             if call and call.handle_item and not call.reply.done():

@@ -142,10 +142,6 @@ class Peers:
             else 0
         )
 
-    def is_traffic_overdue(self, address: str) -> bool:
-        caller = self._get_open_caller(address)
-        return caller is not None and caller.is_traffic_overdue(self._runtime.get_time())
-
     def is_unreachable(self, address: str) -> bool:
         """Return whether `address` is silent, or its latest link or dial has just failed."""
         failed_at = self._failed_at.get(address, -math.inf)
