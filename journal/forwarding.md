@@ -219,3 +219,18 @@ A router treats an opening so once it has seen 8 continuations in about a minute
 
 A table holds at most 1,000 metros and 1,000 fixed tenants. `forwarding show` calls a metro of weight 0 `settled` once it has no fixed tenant, stores
 no request, file, batch or conversation, and no idempotency key depends on it.
+
+## A journal that has just stopped
+
+A router counts its journal as unavailable after a write's timeout of 1 s. Until then it granted every forwarded request, and each got 503 ([K1963](bugs/K1963.md)).
+An earlier refusal helps only if another metro can take the request, because most pauses are elections of 0.3 s. So the entering router says whether its next metro is ready and not busy.
+
+Simulated `majority-loss.toml` at a quarter of its size, seed 1:
+
+| | Killed | Silent | Clean |
+|---|---|---|---|
+| Before | 0.28 s | 0.56 s | 98.70% |
+| Refused once five writes have waited 0.25 s without a commit | 0.08 s | 0.23 s | 99.40% |
+
+The cost is a hop and a cold cache for the requests of such a pause, and a keyed one's grant then waits for its votes. Commits that are slow but continue change nothing.
+A first version took a write's timeout for progress, and so accepted requests again one second into the outage.
