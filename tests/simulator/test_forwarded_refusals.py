@@ -109,4 +109,4 @@ def test_only_metro_keeps_accepting_while_its_commits_pause():
     cluster = create_fleet(Event(2, "pause", "east", "journal", share=1, for_s=0.45))
     requests = create_requests(150, interval_ms=20, output_tokens=2)
     history = run_requests(cluster, requests, lambda: set_weights(cluster, east=1, west=0)).history
-    assert 503 not in {each.calls[0].http_status for each in history.requests}
+    assert "journal_unavailable" not in {each.calls[0].error_code for each in history.requests}
