@@ -18,6 +18,7 @@ TLS authenticates the caller's metro, so the proof needs no time or nonce, and b
 | An owner finds a repeat in a third metro | `CHECK_CLAIM`, which needs no proof and returns no text. The entering router then reads the request itself | A proof that can be passed on is one that a thief can use |
 | Replies of another metro | They must name the tenant and the request of the call | The first version checked only calls. A thief that was also a customer could answer its own call with a victim's ID, which the entering router then read from its own metro |
 | Other methods between routers | Only from the same metro, unless marked `is_fleet_wide` | Any router could call any method, and so spend a tenant's rate limit or merge a roster |
+| The shared list of voters | Each metro signs its own settled version with a router's key, and undoes what no correct metro writes | An operator's signature: none is present when a metro settles. Reading each metro's own copy: the policy forbids that. Asking each metro: one that is down would block the others |
 | The object store | A generated policy for each metro. Listing stays open for the whole bucket | A condition on the listed prefix: S3 answers 403 for an absent object unless the caller may list it, and we could not test that condition on Amazon S3 |
 
 ## Measurements

@@ -95,17 +95,46 @@ def test_standby_metro_knows_the_keys_from_its_own_outage():
     fleet.run(run_steps)
 
 
-@expect_failure("K810: any metro can add voters to `claims/homes`")
-def test_forged_list_of_voters_fails_no_key():
+def forge_homes(fleet, **fields):
+    database = fleet.cluster.object_service.database
+    data = encode_object(replace(fleet.get_homes(), **fields))
+    database.write_object(HOMES_PATH, data, database.objects[HOMES_PATH].version)
+
+
+@pytest.mark.parametrize(
+    "fields",
+    [{"sets": {99: HomeSet(("north",))}}, {"independent_metros": ("north", "absent")}],
+    ids=["set", "independent"],
+)
+def test_forged_list_of_voters_fails_no_key(fields):
+    """K810."""
     fleet = Fleet(3)
 
     async def run_steps():
-        homes, database = fleet.get_homes(), fleet.cluster.object_service.database
         await fleet.kill("north")
-        data = encode_object(replace(homes, sets={99: HomeSet(("north",))}))
-        database.write_object(HOMES_PATH, data, database.objects[HOMES_PATH].version)
+        forge_homes(fleet, **fields)
         await asyncio.sleep(10)
         await fleet.submit_new(REQUESTS[:2])
+
+    fleet.run(run_steps)
+
+
+@pytest.mark.parametrize("drops_sets", [False, True])
+def test_forged_settlements_drop_no_earlier_voters(drops_sets):
+    """K810."""
+    fleet = Fleet(4, listed_count=3)
+
+    async def run_steps():
+        await fleet.submit_new()
+        await fleet.set_weights(**dict.fromkeys(fleet.names, 1.0))
+        await asyncio.sleep(10)
+        homes = fleet.get_homes()
+        assert len(homes.sets) == 2
+        sets = {homes.version: homes.sets[homes.version]} if drops_sets else homes.sets
+        forge_homes(fleet, sets=sets, settled_versions=dict.fromkeys(homes.metros, homes.version))
+        for _ in range(50):
+            await asyncio.sleep(0.1)
+            assert all(fleet.get_homes(metro).sets == homes.sets for metro in fleet.names)
 
     fleet.run(run_steps)
 

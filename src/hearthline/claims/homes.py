@@ -44,6 +44,12 @@ class HomeSet(Stored, frozen=True):
         return ranked[:VOTER_COUNT]
 
 
+class SettlementProof(Stored, frozen=True):
+    signer: bytes
+    """The certificate of one of the metro's routers."""
+    signature: bytes
+
+
 class KeyHomes(Stored, frozen=True):
     salt: bytes
     """Keeps a tenant from choosing keys that share a bucket of the filter."""
@@ -59,6 +65,8 @@ class KeyHomes(Stored, frozen=True):
     """The metros that may still hold a claim which they decided alone, before the first set."""
     settled_versions: dict[str, int] = {}
     """Each metro's settled version: all its claims were decided with that set, or a later one."""
+    settlement_proofs: dict[str, SettlementProof] = {}
+    """By metro. Only the shared object has them."""
 
     @property
     def version(self) -> int:
@@ -98,13 +106,32 @@ class KeyHomes(Stored, frozen=True):
                 unsettled.update(home_set.metros)  # No other metro can stand in for them.
         return sorted(unsettled)
 
-    def keep_permanent_fields(self, known: "KeyHomes") -> "KeyHomes":
+    def keep_permanent_fields(self, known: "KeyHomes", routing: Routing | None) -> "KeyHomes":
         """Undo the changes since `known` that no correct metro makes.
 
         Another salt would hide every stored claim, and a metro without a journal does not vote.
+        Only `settle_metro` drops a set. Once every metro of the signed `routing` has a journal, and
+        `known` follows that table, no metro adds one.
         """
-        cluster_ids = self.first_cluster_ids | known.first_cluster_ids
-        return replace(self, salt=known.salt, first_cluster_ids=cluster_ids)
+        sets = self.sets | known.sets
+        independent = {*self.independent_metros, *known.independent_metros}
+        homes = replace(
+            self,
+            salt=known.salt,
+            first_cluster_ids=self.first_cluster_ids | known.first_cluster_ids,
+        )
+        if (
+            routing
+            and known.sets
+            and known.routing_version == routing.version
+            and routing.weights.keys() <= known.first_cluster_ids.keys()
+        ):
+            sets = {version: each for version, each in sets.items() if version <= known.version}
+            independent &= {*known.independent_metros, *known.first_cluster_ids}
+            homes = replace(homes, metros=known.metros)
+        return replace(
+            homes, sets=dict(sorted(sets.items())), independent_metros=_sort_metros(independent)
+        )
 
     def register_journal(self, metro: str, cluster_id: int) -> "KeyHomes":
         return replace(self, first_cluster_ids={metro: cluster_id} | self.first_cluster_ids)

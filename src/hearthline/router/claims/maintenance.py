@@ -11,6 +11,7 @@ from hearthline.claims.archive import SLICE_COUNT
 from hearthline.claims.homes import HomesCopy, KeyHomes, read_homes, write_homes
 from hearthline.claims.rebuild import ClaimRebuild
 from hearthline.claims.records import MAX_LIFETIME_S, RUN_MARGIN_S
+from hearthline.claims.settlements import keep_signed_settlements, sign_settlement
 from hearthline.claims.sweep import SWEEP_DURATION_S, ClaimSweeper
 from hearthline.claims.table import ClaimTable, TableState, decode_journal_time
 from hearthline.jobs import JobRunner, process_items
@@ -18,6 +19,8 @@ from hearthline.journal.archive_position import JournalView, read_journal_view
 from hearthline.journal.requests import RequestJournal
 from hearthline.journal.sessions import Membership
 from hearthline.objects.interface import ObjectStore
+from hearthline.registry.log import RegistryLog
+from hearthline.registry.publisher import RouterCredentials
 from hearthline.registry.routing import Routing
 from hearthline.runtime import Runtime
 from hearthline.storage_errors import DamagedDataError
@@ -50,6 +53,8 @@ class ClaimMaintenance:
         store: Store,
         objects: ObjectStore,
         table: ClaimTable,
+        registry_log: RegistryLog,
+        credentials: RouterCredentials,
         get_routing: Callable[[], Routing | None],
         list_known_metros: Callable[[], Collection[str]],
     ) -> None:
@@ -60,6 +65,8 @@ class ClaimMaintenance:
         self._store = store
         self._objects = objects
         self._table = table
+        self._registry_log = registry_log
+        self._credentials = credentials
         self._get_routing = get_routing
         self._list_known_metros = list_known_metros
         self._rebuild: ClaimRebuild | None = None
@@ -121,6 +128,7 @@ class ClaimMaintenance:
         state, time_s = self._table.state, decode_journal_time(result)
         if not (homes := await self._publish_homes(state, result.cluster_id, time_s)):
             return
+        homes = replace(homes, settlement_proofs={})
         is_corrupt = not state and result.find_entry(keys.CLAIM_STATE)
         is_first_journal = homes.first_cluster_ids[self._metro] == result.cluster_id
         view = await read_journal_view(self._store)
@@ -182,15 +190,19 @@ class ClaimMaintenance:
         routing = self._get_routing()
         if state and stored.routing_version > (routing.version if routing else 0):
             return None  # The signed table must confirm the voters, since any metro can write them.
-        homes = stored.keep_permanent_fields(state.homes) if state else stored
+        homes, registry = stored, self._registry_log.current
+        if state:
+            homes = stored.keep_permanent_fields(state.homes, routing)
+            homes = keep_signed_settlements(homes, state.homes, registry)
         homes = homes.register_journal(self._metro, cluster_id)
         homes = homes.apply_routing(routing, [self._metro, *self._list_known_metros()])
-        is_usable = homes == stored
+        is_usable = homes.settle_metro(self._metro, 0) == stored
         if is_usable and self._runtime.get_time() < self._next_settlement_at:
             return stored
         is_current = state and state.cluster_id == cluster_id
         version = state.get_settled_version(time_s) if state and is_current else 0
         homes = homes.settle_metro(self._metro, version)
+        homes = sign_settlement(homes, self._metro, self._credentials.key, registry)
         if homes == stored or await write_homes(self._objects, homes, object_version):
             return homes
         delay_s = self._runtime.add_jitter(_CONFLICT_DELAY_S)

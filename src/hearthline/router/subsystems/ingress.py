@@ -102,6 +102,8 @@ class Ingress:
             storage.store,
             storage.objects,
             self.claims,
+            storage.registry.log,
+            storage.registry.credentials,
             get_routing,
             list_metro_names,
         )
