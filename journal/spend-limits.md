@@ -33,7 +33,7 @@ Likewise, each committed answer can be fetched and billed, so unread answers abo
 
 `router/limits/running_costs.py` makes them:
 
-- **Output.** Twice a second, an owner reports each request's output and 2 s more, beyond its reservation. The reply has the fleet's use. A request stops if the limit would be used up even without it, so the last one finishes.
+- **Output.** Twice a second, an owner reports each request's output and 2 s more, beyond its reservation. The reply has the fleet's use. A request stops if the limit would be used up even without it, so a sole request finishes.
 - **That excess belongs to the period of the outcome,** and the reservation to that of the admission. In one period, a long answer counted twice for up to 75 s, which would now stop others.
 - **Unread answers** all count. Once they hold a tenth of the limit, a request whose client has left ends as cancelled. An owner adds its own answers of the last 90 s to the fleet's sum, so a burst can keep a tenth for each router.
 

@@ -20,4 +20,9 @@
 
 **Cost:** A home with a real engine and "off" must be configured again.
 
-**Failed attempts:** None was run, because each case lacks something that no code on the node can supply. An agent that signalled engines with "off" would not cover its own hang, and a second process that does is the watchdog. A hook before a suspend to RAM would not cover a hypervisor's pause, which gives no notice. A GPU's own sensor could replace the meter, but that needs a GPU to test it on.
+**Why it remains:** No program on the node can end either case.
+
+- *Wrong watts.* Take two homes with the same configuration and panel, whose GPUs draw different power. The agent gets the same inputs in both, so it runs the same work. It could keep the second within its budget only by running nothing in the first. A measurement of the draw would tell them apart, which is a new input and needs a meter or a GPU to test it on.
+- *A freeze.* A hypervisor can pause a machine between any two instructions, with no notice, and the panel can lower the budget meanwhile. At the thaw, the GPU continues the kernels that are already queued before any process runs. So the delay can shrink but not reach 0, unless no work is ever queued.
+
+**Failed attempts:** None was run. An agent that signalled engines with "off" would not cover its own hang, and a second process that does is the watchdog. A hook before a suspend to RAM would not cover a hypervisor's pause.

@@ -8,6 +8,7 @@ import asyncio
 import contextlib
 import functools
 import hashlib
+import os
 import secrets
 import sqlite3
 from collections.abc import Callable, Iterator
@@ -32,7 +33,7 @@ from hearthline.replica.object_backups import (
 from hearthline.replica.programs import find_tool
 from hearthline.replica.restore_marker import encode_restore_marker
 from hearthline.replica.scratch import create_scratch_directory
-from hearthline.replica.snapshots import save_snapshot
+from hearthline.replica.snapshots import defragment_database, save_snapshot
 from hearthline.store import keys
 from hearthline.store.checksums import has_checksum, remove_checksum
 from hearthline.store.interface import StoreUnavailableError, select_prefix
@@ -153,10 +154,22 @@ async def _save_current_snapshot(config: SupervisorConfig, output_path: Path) ->
                     await save_snapshot(config, group.get_endpoint(name).url, path)
                     if damage := await scan_file(path):
                         raise StoreUnavailableError(f"the database of {name} is refused: {damage}")
+                    await _remove_free_pages(config, path)
                 return
             except StoreUnavailableError as error:
                 errors.append(str(error))
     raise ConfigError("; ".join(errors))
+
+
+async def _remove_free_pages(config: SupervisorConfig, snapshot_path: Path) -> None:
+    """Rewrite a snapshot in a scratch directory, because its free pages hold erased text."""
+    data_directory = snapshot_path.with_name("snapshot-data")
+    (database_path := data_directory / "member" / "snap" / "db").parent.mkdir(parents=True)
+    snapshot_path.replace(database_path)
+    os.truncate(database_path, database_path.stat().st_size - _DIGEST_BYTES)
+    await defragment_database(config, data_directory)
+    _append_digest(database_path)
+    database_path.replace(snapshot_path)
 
 
 def back_up_sqlite(sqlite_path: Path, output_path: Path, location: str | None = None) -> None:

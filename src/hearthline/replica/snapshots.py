@@ -28,6 +28,11 @@ async def save_snapshot(config: SupervisorConfig, url: str, output_path: Path) -
     await run_program(etcdctl, *flags, "snapshot", "save", str(output_path))
 
 
+async def defragment_database(config: SupervisorConfig, data_directory: Path) -> None:
+    """Rewrite the database in `data_directory`, which no etcd uses, without its free pages."""
+    await run_program(await _find_snapshot_tool(config), "defrag", f"--data-dir={data_directory}")
+
+
 async def find_own_database(config: SupervisorConfig, disk: ReplicaDisk) -> Path:
     """Return the database of the stopped etcd, or raise `ConfigError` if it has no usable data."""
     path = disk.database_path
