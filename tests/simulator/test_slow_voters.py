@@ -129,6 +129,24 @@ def test_marked_retry_in_another_metro_starts_no_second_prefill():
     assert fleet.grant_count == len(fleet.audit.traces) == len(requests)
 
 
+def test_marked_retry_beside_slow_voters_starts_no_second_prefill():
+    """K1964. The retry's lookup of the votes times out."""
+    fleet, requests = Fleet(), create_requests(10, output_tokens=2)
+
+    async def retry_elsewhere():
+        for request in requests:
+            await submit_once(fleet.cluster, request, idempotency_key=request.label)
+        await fleet.send_all_to("north")
+        fleet.delay_journal_replies(0.25, ("entry", "east", "west", "south"))
+        for request in requests:
+            retry = replace(request, retry_count=1)
+            await submit_once(fleet.cluster, retry, idempotency_key=request.label)
+            await asyncio.sleep(2)
+
+    fleet.run(retry_elsewhere)
+    assert fleet.grant_count == len(requests)
+
+
 @pytest.mark.parametrize("link_rtt_ms", [0, 60])
 def test_early_grant_stops_when_its_forwarded_call_gets_503(link_rtt_ms):
     """The entry's timeout and the owner's overdue commit come at about the same time."""

@@ -91,6 +91,8 @@ class Forwarder:
         self._metros.used_at = get_time()
         route = self._openings.select_route(submission.route, submission.idempotency_key)
         metros = routing.rank_metros(submission.tenant, route) if routing else [self._metro]
+        if submission.is_retry and submission.idempotency_key is not None:
+            submission = replace(submission, may_have_started=True)
         refusals: list[Refusal] = []
         loop_lag, received_at = self._fleet.loop_lag, submission.received_at
         backlog_wait_s = min(submission.waited_s, loop_lag.get_backlog_age_s(received_at))
