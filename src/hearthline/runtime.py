@@ -16,6 +16,8 @@ from collections.abc import Callable, Coroutine
 from dataclasses import dataclass, field
 from typing import Any, TypeVar
 
+from hearthline.protocol.batching import Batcher
+
 read_lease_clock = functools.partial(time.clock_gettime, time.CLOCK_BOOTTIME)
 """The clock of the agent and the watchdog. Unlike `time.monotonic`, it counts a suspend to RAM."""
 
@@ -39,6 +41,8 @@ class Runtime:
     rng: random.Random = field(default_factory=random.Random)
     get_cpu_time: Callable[[], float] = float
     """Constant unless the process measures its own load."""
+    batcher: Batcher = field(default_factory=Batcher)
+    """Inactive unless the process measures its loop's lag."""
     _tasks: dict[asyncio.Task[Any], None] = field(default_factory=dict)
 
     def spawn_task(self, coroutine: Coroutine[Any, Any, _T]) -> asyncio.Task[_T]:

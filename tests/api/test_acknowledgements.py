@@ -30,7 +30,7 @@ def service():
     return UnbilledService()
 
 
-@pytest.fixture(params=["plain", "tls"])
+@pytest.fixture(params=["plain", "tls", "tls_batched"])
 async def client(api_server, http, service, tmp_path, request, monkeypatch):
     """Return a blocking socket with small buffers. A fetch waits for `service.is_finished`."""
     monkeypatch.setattr(server, "SWEEP_INTERVAL_S", 0.02)
@@ -42,7 +42,8 @@ async def client(api_server, http, service, tmp_path, request, monkeypatch):
         state.clear()
     client = socket.socket()
     client.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, RECEIVE_BUFFER_BYTES // 2)
-    if request.param == "tls":
+    api_server.gate.runtime.batcher.is_active = request.param == "tls_batched"
+    if request.param != "plain":
         identity = Identity(role=Role.ROUTER, metro="metro", name="router")
         Authority.create(tmp_path / "authority").issue_credentials(tmp_path / "router", identity)
         api_server.ssl_context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)

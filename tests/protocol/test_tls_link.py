@@ -11,12 +11,16 @@ import pytest
 import uvloop
 
 from hearthline.process import create_loop
+from hearthline.protocol.batching import Batcher
+from hearthline.protocol.framing import encode_frame
 from hearthline.protocol.link import Identity, Role
 from hearthline.protocol.messages import Grant, Ping
 from hearthline.protocol.pki.authority import Authority
 from hearthline.protocol.tls_link import MAX_POLLED_BYTES, TlsLink
 from hearthline.protocol.tls_network import TlsNetwork
 from hearthline.testbed.cluster.ports import LOOPBACK_HOST, PortReservations
+
+RECORD_OVERHEAD_BYTES = 22
 
 
 class RecordingHandler:
@@ -32,8 +36,9 @@ class Pair:
         authority = Authority.create(directory)
         for role in (Role.NODE, Role.ROUTER):
             authority.issue_credentials(directory / role, Identity(role, role, "denver"))
-        self.node_network = TlsNetwork(directory / Role.NODE)
-        self.router_network = TlsNetwork(directory / Role.ROUTER)
+        self.batcher = Batcher()
+        self.node_network = TlsNetwork(directory / Role.NODE, batcher=self.batcher)
+        self.router_network = TlsNetwork(directory / Role.ROUTER, batcher=self.batcher)
         self.home = self.router = None
 
     def accept_link(self, link):
@@ -120,7 +125,7 @@ def test_one_poll_suffices_for_a_large_message(pair):
     pair.run_script(send_grant)
 
 
-@pytest.mark.parametrize("seed", range(6))
+@pytest.mark.parametrize("seed", range(12))
 def test_messages_keep_their_order_and_precede_the_close_across_mode_changes(pair, seed):
     rng, expected, is_aborted = random.Random(seed), [], seed % 2
 
@@ -128,6 +133,7 @@ def test_messages_keep_their_order_and_precede_the_close_across_mode_changes(pai
         for handle in range(200):
             size_bytes = rng.choice((10, 10, 10, 1000, MAX_POLLED_BYTES, 70_000))
             expected.append(Grant(handle, "id", 1, rng.randbytes(size_bytes), True))
+            pair.batcher.is_active = seed >= 6 and rng.random() < 0.8
             pair.home.link.send(expected[-1])
             pair.router.link.set_polled(rng.random() < 0.8)
             if rng.random() < 0.3:
@@ -148,6 +154,20 @@ def test_messages_keep_their_order_and_precede_the_close_across_mode_changes(pai
     assert pair.router.messages == expected
     reason = "connection lost: end of stream" if is_aborted else "closed by peer: done"
     assert pair.router.close_reasons == [reason]
+
+
+def test_batched_messages_share_a_record_and_precede_the_end_of_the_stream(pair):
+    async def send_pings():
+        pair.batcher.is_active, earlier_bytes = True, pair.router.link.received_byte_count
+        for ping_id in range(10):
+            pair.home.link.send(Ping(ping_id))
+        await pair.node_network.abort_connections()
+        await pair.wait_until(lambda: pair.router.close_reasons)
+        record_bytes = pair.router.link.received_byte_count - earlier_bytes
+        assert record_bytes == 10 * len(encode_frame(Ping(1))) + RECORD_OVERHEAD_BYTES
+
+    pair.run_script(send_pings)
+    assert pair.router.messages == [Ping(ping_id) for ping_id in range(10)]
 
 
 def test_bytes_that_are_not_tls_close_a_polled_link(pair):

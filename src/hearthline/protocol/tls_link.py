@@ -11,6 +11,7 @@ import ssl
 from collections.abc import Sequence
 from typing import cast
 
+from hearthline.protocol.batching import Batcher
 from hearthline.protocol.errors import ProtocolError
 from hearthline.protocol.framing import MAX_FRAME_BYTES, FrameDecoder, encode_frame
 from hearthline.protocol.link import (
@@ -31,6 +32,8 @@ MAX_WRITE_BUFFER_BYTES = 4 * MAX_FRAME_BYTES
 """A link whose peer leaves more than this unread is closed."""
 MAX_POLLED_BYTES = 16 << 10
 """The event loop reads any further input of a polled link, so polls do not limit its rate."""
+MAX_BATCHED_BYTES = 16 << 10
+"""More input or output of one link does not wait for a batch."""
 
 _SHUTDOWN_TIMEOUT_S = 1.0
 _MAX_REASON_LENGTH = 500
@@ -40,8 +43,9 @@ _logger = logging.getLogger(__name__)
 class LinkTable:
     """The links of one process."""
 
-    def __init__(self, trust: TrustStore) -> None:
+    def __init__(self, trust: TrustStore, batcher: Batcher) -> None:
         self.trust = trust
+        self.batcher = batcher
         self.links: dict[TlsLink, asyncio.Transport] = {}
         self._polled_links: dict[int, TlsLink] = {}
         """Each open link that has ever been polled, by descriptor."""
@@ -74,7 +78,6 @@ class TlsLink(asyncio.Protocol):
     __slots__ = (
         "_create_handler",
         "_decoder",
-        "_deferred",
         "_descriptor",
         "_handler",
         "_handshake",
@@ -83,6 +86,8 @@ class TlsLink(asyncio.Protocol):
         "_table",
         "_tls",
         "_transport",
+        "_unread",
+        "_unsent",
         "peer",
         "received_byte_count",
         "trust_change_count",
@@ -101,7 +106,8 @@ class TlsLink(asyncio.Protocol):
         self._create_handler = create_handler
         self._table = table
         self._decoder = FrameDecoder()
-        self._deferred = b""
+        self._unread = self._unsent = b""
+        """Ciphertext and frames that wait for their batch, and frames that `defer` has held."""
         self._handshake: asyncio.Future[OSError | None] = asyncio.get_running_loop().create_future()
         self._is_open = False
         self._is_reading = True
@@ -128,7 +134,11 @@ class TlsLink(asyncio.Protocol):
         self._descriptor = transport.get_extra_info("socket").fileno()
 
     def data_received(self, data: bytes) -> None:
-        self.deliver_messages(self.decode_input(data))
+        self._unread += data
+        if len(self._unread) > MAX_BATCHED_BYTES or not self._is_open:
+            self._process_input()
+        else:
+            self._table.batcher.run_step(TlsLink._process_input, self)
 
     def pause_writing(self) -> None:
         self._end_link(f"peer left more than {MAX_WRITE_BUFFER_BYTES} bytes unread")
@@ -151,7 +161,8 @@ class TlsLink(asyncio.Protocol):
             self.set_polled(False)
         return data
 
-    def decode_input(self, data: bytes) -> Sequence[Message]:
+    def decode_input(self, data: bytes = b"") -> Sequence[Message]:
+        data, self._unread = self._unread + data, b""
         if not self._is_open and self._handshake.done():
             return ()
         tls = self._tls
@@ -193,15 +204,22 @@ class TlsLink(asyncio.Protocol):
 
     @property
     def unsent_byte_count(self) -> int:
-        return self._transport.get_write_buffer_size() if self._is_open else 0
+        return self._transport.get_write_buffer_size() + len(self._unsent) if self._is_open else 0
 
     def send(self, message: Message) -> None:
-        if self._is_open and not self._transport.is_closing():
-            frames, self._deferred = self._deferred + encode_frame(message), b""
-            self._transport.write(self._tls.encrypt(frames))
+        self._unsent += encode_frame(message)
+        if len(self._unsent) > MAX_BATCHED_BYTES:
+            self.flush_output()
+        else:
+            self._table.batcher.run_step(TlsLink.flush_output, self)
 
     def defer(self, message: Message) -> None:
-        self._deferred += encode_frame(message)
+        self._unsent += encode_frame(message)
+
+    def flush_output(self) -> None:
+        frames, self._unsent = self._unsent, b""
+        if frames and self._is_open and not self._transport.is_closing():
+            self._transport.write(self._tls.encrypt(frames))
 
     def set_polled(self, is_polled: bool) -> None:
         if is_polled != self._is_reading or not self._is_open or self._transport.is_closing():
@@ -215,11 +233,16 @@ class TlsLink(asyncio.Protocol):
 
     def close(self, reason: str) -> None:
         self.send(Goodbye(reason[:_MAX_REASON_LENGTH]))
+        self.flush_output()
         self._end_link(reason)
 
     def close_if_revoked(self) -> None:
         if self._table.trust.is_revoked(self.peer):
             self.close(f"the certificate of {self.peer.name}, or its issuer, is revoked")
+
+    def _process_input(self) -> None:
+        if self._unread:
+            self.deliver_messages(self.decode_input())
 
     def _start_handler(self) -> None:
         try:

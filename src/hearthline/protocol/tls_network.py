@@ -11,6 +11,7 @@ from pathlib import Path
 import aiohappyeyeballs
 
 from hearthline.protocol.addresses import split_address
+from hearthline.protocol.batching import Batcher
 from hearthline.protocol.link import HandlerFactory, TrustUpdate
 from hearthline.protocol.listener import HANDSHAKE_TIMEOUT_S, Listener
 from hearthline.protocol.pki.credentials import (
@@ -52,11 +53,16 @@ class _LinkListener(Listener):
 class TlsNetwork:
     """Dials and accepts links with the credential in `credentials_directory`."""
 
-    def __init__(self, credentials_directory: Path, source_host: str | None = None) -> None:
+    def __init__(
+        self,
+        credentials_directory: Path,
+        source_host: str | None = None,
+        batcher: Batcher | None = None,
+    ) -> None:
         self._credentials_directory = credentials_directory
         self._source_host = source_host
         self.trust = TrustStore(credentials_directory)
-        self._table = LinkTable(self.trust)
+        self._table = LinkTable(self.trust, batcher or Batcher())
         self.links = self._table.links
         self.trust.listeners += [self._close_revoked_links, self.reload_credentials]
         self.reload_credentials()
@@ -104,7 +110,8 @@ class TlsNetwork:
         self._table.poll_links()
 
     async def abort_connections(self) -> None:
-        for transport in list(self.links.values()):
+        for link, transport in list(self.links.items()):
+            link.flush_output()
             transport.abort()
         await asyncio.sleep(0)  # A transport closes its socket in the loop's next iteration.
 

@@ -63,7 +63,7 @@ async def serve_router(
         try:
             identity = Identity(Role.ROUTER, config.router_id, config.metro)
             check_identity(config.credentials_directory, identity)
-            network = TlsNetwork(config.credentials_directory)
+            network = TlsNetwork(config.credentials_directory, batcher=runtime.batcher)
             stack.push_async_callback(network.abort_connections)
             state_directory = config.journal.state_directory or config.credentials_directory
             attach_trust_cache(network.trust, state_directory / f"trust-{config.router_id}.json")

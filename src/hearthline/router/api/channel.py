@@ -12,8 +12,11 @@ import socket
 import ssl
 import struct
 from collections.abc import Callable
-from typing import NamedTuple, TypeAlias, cast
+from typing import TypeAlias, cast
 
+import msgspec
+
+from hearthline.protocol.batching import Batcher
 from hearthline.protocol.tls_session import TlsSession
 from hearthline.router.fleet.polling import get_next_step
 
@@ -23,6 +26,8 @@ WRITE_BUFFER_BYTES = 64 << 10
 MAX_UNACKNOWLEDGED_REPLY_COUNT = 16
 """The limit for one connection. Only a client that pipelines its calls can have more than two."""
 
+_MAX_BATCHED_BYTES = 4 << 10
+"""More output does not wait for a batch, so `is_congested` is never late by more than this."""
 _POLL_DELAY_S = 0.04
 """Linux delays an acknowledgement by 40 ms, and signals none to the event loop."""
 _CLOSING_POLL_DELAY_S = 0.002
@@ -38,7 +43,7 @@ AcknowledgementHandler: TypeAlias = Callable[[int], None]
 """Takes the offset up to which the client has acknowledged."""
 
 
-class _TcpInfo(NamedTuple):
+class _TcpInfo(msgspec.Struct, gc=False):
     """Fields of Linux's `struct tcp_info`."""
 
     state: int
@@ -62,11 +67,13 @@ class Channel(asyncio.Protocol, abc.ABC):
     """
 
     __slots__ = (
+        "_batcher",
         "_final_offset",
         "_poll_timer",
         "_tls",
         "_transport",
         "_unacknowledged",
+        "_unsent",
         "_write_event",
         "is_closing",
         "is_congested",
@@ -74,13 +81,16 @@ class Channel(asyncio.Protocol, abc.ABC):
         "written_bytes",
     )
 
-    def __init__(self, ssl_context: ssl.SSLContext | None) -> None:
+    def __init__(self, ssl_context: ssl.SSLContext | None, batcher: Batcher) -> None:
         self.written_bytes = 0
         self.is_closing = False
         """Once true, input and writes are discarded."""
         self.is_congested = False
         """Whether the unsent bytes in the router's memory exceed `WRITE_BUFFER_BYTES`."""
         self._tls = TlsSession(ssl_context) if ssl_context else None
+        self._batcher = batcher
+        self._unsent = b""
+        """The end of `written_bytes` that waits for a batch of writes."""
         self._unacknowledged: list[tuple[int, AcknowledgementHandler | None]] = []
         """The end of each reply that awaits its acknowledgement, in order."""
         self._final_offset: int | None = None
@@ -168,9 +178,7 @@ class Channel(asyncio.Protocol, abc.ABC):
 
     def write(self, data: bytes) -> None:
         if not self.is_closing:
-            data = self._tls.encrypt(data) if self._tls else data
-            self.written_bytes += len(data)
-            self._transport.write(data)
+            self._send_bytes(self._tls.encrypt(data) if self._tls else data)
 
     async def wait_until_writable(self) -> None:
         """Wait while the client is behind.
@@ -218,6 +226,7 @@ class Channel(asyncio.Protocol, abc.ABC):
         if self._final_offset is not None:
             return
         self.is_closing = True
+        self._flush_output()
         self._finish_replies(acknowledged_bytes := self._read_tcp_info().acknowledged_bytes)
         if acknowledged_bytes < self.written_bytes:
             self._unacknowledged.append((self.written_bytes, None))
@@ -225,20 +234,30 @@ class Channel(asyncio.Protocol, abc.ABC):
             return
         if self._tls:
             self._send_bytes(self._tls.encode_close())
+            self._flush_output()
         self._transport.close()
         self._end_connection()
 
     def abort(self) -> None:
         """Close the connection now, and make the kernel drop what is unacknowledged."""
         if self._final_offset is None:
+            self._flush_output()
             self._end_connection()
             if self._final_offset != self.written_bytes:
                 self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, _RESET_ON_CLOSE)
             self._transport.abort()
 
     def _send_bytes(self, data: bytes) -> None:
-        if data:
-            self.written_bytes += len(data)
+        self.written_bytes += len(data)
+        self._unsent += data
+        if len(self._unsent) > _MAX_BATCHED_BYTES:
+            self._flush_output()
+        elif data:
+            self._batcher.run_step(Channel._flush_output, self)
+
+    def _flush_output(self) -> None:
+        data, self._unsent = self._unsent, b""
+        if data and not self._transport.is_closing():
             self._transport.write(data)
 
     def _schedule_poll(self, delay_s: float) -> None:
@@ -308,4 +327,4 @@ class Channel(asyncio.Protocol, abc.ABC):
 
     def _read_tcp_info(self) -> _TcpInfo:
         info = self.socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
-        return _TcpInfo._make(_TCP_INFO.unpack(info))
+        return _TcpInfo(*_TCP_INFO.unpack(info))

@@ -100,7 +100,7 @@ class ClientConnection(Channel):
         serve_request: Callable[[Request], Coroutine[None, None, None]],
         ssl_context: ssl.SSLContext | None,
     ) -> None:
-        super().__init__(ssl_context)
+        super().__init__(ssl_context, gate.runtime.batcher)
         self.call: Call | None = None
         """The current call, from its headers until its reply has been written."""
         self.task: asyncio.Task[None] | None = None

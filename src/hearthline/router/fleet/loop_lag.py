@@ -7,6 +7,8 @@ from collections import deque
 from hearthline.runtime import Runtime
 
 SAMPLE_INTERVAL_S = 0.05
+BATCHING_LAG_S = 0.005
+"""From this standing lag on, an iteration of the loop has several requests at the same step."""
 
 _NEGLIGIBLE_LAG_S = 0.01
 _STALL_SAMPLE_COUNT = 6
@@ -70,3 +72,4 @@ class LoopLag:
             self._due_at = runtime.get_time() + SAMPLE_INTERVAL_S
             await asyncio.sleep(SAMPLE_INTERVAL_S)
             self.record_lag(max(0.0, runtime.get_time() - self._due_at))
+            runtime.batcher.is_active = self.standing_lag_s >= BATCHING_LAG_S

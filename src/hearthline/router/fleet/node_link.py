@@ -244,7 +244,7 @@ class NodeLink:
             self.link.set_polled(False)
 
     def has_urgent_input(self) -> bool:
-        for receiver in self.receivers.values():
+        for receiver in reversed(self.receivers.values()):
             if receiver.is_urgent:
                 return True
         return self.health.probe_handle is not None or not self.gpus
