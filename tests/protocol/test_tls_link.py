@@ -187,3 +187,16 @@ def test_dial_raises_the_verification_error_of_another_authority(pair, tmp_path)
     with pytest.raises(ssl.SSLCertVerificationError):
         pair.run_script(pytest.fail)
     assert pair.home is pair.router is None
+
+
+@pytest.mark.parametrize("slice_bytes", [1, 7, 100, 5000, 40_000])
+def test_record_is_delivered_with_its_last_byte(pair, slice_bytes):
+    async def feed_slices():
+        for size_bytes in (10, 3000, 20_000, 10):
+            grant = Grant(1, "id", 1, bytes(size_bytes), True)
+            data = pair.home.link._tls.encrypt(encode_frame(grant))
+            for start in range(0, len(data), slice_bytes):
+                pair.router.link.data_received(data[start : start + slice_bytes])
+            assert pair.router.messages.pop() == grant
+
+    pair.run_script(feed_slices)
