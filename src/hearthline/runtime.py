@@ -42,7 +42,6 @@ class Runtime:
     get_cpu_time: Callable[[], float] = float
     """Constant unless the process measures its own load."""
     batcher: Batcher = field(default_factory=Batcher)
-    """Inactive unless the process measures its loop's lag."""
     _tasks: dict[asyncio.Task[Any], None] = field(default_factory=dict)
 
     def spawn_task(self, coroutine: Coroutine[Any, Any, _T]) -> asyncio.Task[_T]:

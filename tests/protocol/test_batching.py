@@ -1,5 +1,7 @@
 import asyncio
 
+import pytest
+
 from hearthline.protocol.batching import Batcher
 
 
@@ -43,3 +45,17 @@ async def test_error_is_logged_and_fails_only_its_item(caplog):
     await asyncio.sleep(0)
     assert results == [1, 0.5]
     assert "record_inverse failed" in caplog.text
+
+
+@pytest.mark.parametrize(("is_active", "expected"), [(False, "aAbB"), (True, "abAB")])
+async def test_tasks_advance_step_by_step_only_while_active(is_active, expected):
+    batcher, steps = Batcher(), []
+    batcher.is_active = is_active
+
+    async def run_two_steps(name):
+        steps.append(name)
+        await batcher.end_step()
+        steps.append(name.upper())
+
+    await asyncio.gather(run_two_steps("a"), run_two_steps("b"))
+    assert "".join(steps) == expected

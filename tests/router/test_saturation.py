@@ -48,6 +48,7 @@ def test_standing_lag_ignores_a_single_pause_and_ends_with_the_lag(lags_s, expec
     for lag_s in lags_s:
         loop_lag.record_lag(lag_s)
     assert loop_lag.standing_lag_s == expected_s
+    assert loop_lag.batcher.is_active == (expected_s > 0)
 
 
 def start_writes(commit_lag: CommitLag, count: int, now: float) -> None:

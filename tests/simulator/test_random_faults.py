@@ -7,6 +7,7 @@ import pytest
 from click.testing import CliRunner
 
 from hearthline.cli import main
+from hearthline.protocol.batching import Batcher
 from hearthline.testbed.simulator.random_faults.trial import run_trial
 
 PRINT_DIGESTS = """
@@ -18,6 +19,12 @@ print(*(run_trial(seed).digest for seed in (0, 1)))
 @pytest.mark.parametrize("seed", [*range(30), 950, 327, 1764, 6394, 7507, 4009, 9108, 9192, 9609])
 def test_seed_keeps_every_promise(seed):
     assert run_trial(seed).failures == [], f"hearthline simulate-faults --seeds {seed} --trace"
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_seed_keeps_every_promise_while_routers_batch_their_steps(monkeypatch, seed):
+    monkeypatch.setattr(Batcher, "is_active", property(lambda _: True, lambda *_: None), False)
+    assert run_trial(seed).failures == []
 
 
 def test_seed_replays_exactly_with_any_hash_seed_and_after_other_seeds():

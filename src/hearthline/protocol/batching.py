@@ -30,6 +30,11 @@ class Batcher:
             self._batches[step] = [item]
             asyncio.get_running_loop().call_soon(self._run_batch, step)
 
+    async def end_step(self) -> None:
+        """If `is_active`, let the iteration's other tasks finish the step that the caller has."""
+        if self.is_active:
+            await asyncio.sleep(0)
+
     def _run_batch(self, step: Callable[[Any], None]) -> None:
         for item in self._batches.pop(step):
             try:

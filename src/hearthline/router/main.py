@@ -86,6 +86,7 @@ async def serve_router(
                 credentials,
                 create_placer,
             )
+            router.fleet.loop_lag.batcher = runtime.batcher
             stack.push_async_callback(router.objects.record_stop, config.metro)
             copies = SqliteObjectStore(state_directory / f"registry-{config.router_id}.db")
             stack.push_async_callback(copies.close)

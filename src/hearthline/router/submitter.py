@@ -34,6 +34,7 @@ class Submitter:
     ) -> None:
         self._get_time = dependencies.runtime.get_time
         self._add_jitter = dependencies.runtime.add_jitter
+        self._batcher = dependencies.runtime.batcher
         self._admission = dependencies.admission
         self._readiness = dependencies.readiness
         self._loop_lag = dependencies.fleet.loop_lag
@@ -72,6 +73,7 @@ class Submitter:
     async def submit(self, submission: Submission) -> RequestHandle:
         """Return a handle of the acknowledged request, or of the one that it repeats."""
         self._readiness.submitted_at = submission.received_at
+        await self._batcher.end_step()
         submit = self._forwarder.submit if self._forwarder.is_active else self._local.submit
         try:
             if not self._limits.is_limited(submission.tenant):

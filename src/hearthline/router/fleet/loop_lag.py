@@ -4,6 +4,7 @@ import asyncio
 import math
 from collections import deque
 
+from hearthline.protocol.batching import Batcher
 from hearthline.runtime import Runtime
 
 SAMPLE_INTERVAL_S = 0.05
@@ -28,6 +29,8 @@ class LoopLag:
         """The median of the last three samples, which a single stall does not raise."""
         self.mean_lag_s = 0.0
         """The recent mean over time, in which a stall counts for its whole length."""
+        self.batcher = Batcher()
+        """Active while the loop lags. Only a real process has CPU caches, and sets its own."""
         self._recent_lags_s = deque([0.0] * _STALL_SAMPLE_COUNT, _STALL_SAMPLE_COUNT)
         self._due_at = self._caught_up_at = math.inf
         self._stalls = deque[tuple[float, float]](maxlen=_MAX_STALL_COUNT)
@@ -59,6 +62,7 @@ class LoopLag:
         lags_s = self._recent_lags_s
         lags_s.append(lag_s)
         self.standing_lag_s = sorted((lags_s[-3], lags_s[-2], lag_s))[1]
+        self.batcher.is_active = self.standing_lag_s >= BATCHING_LAG_S
         counted_s = min(lag_s, _MAX_COUNTED_LAG_S)
         gain = (SAMPLE_INTERVAL_S + counted_s) / _MEAN_TIME_CONSTANT_S
         self.mean_lag_s += gain * (counted_s - self.mean_lag_s)
@@ -72,4 +76,3 @@ class LoopLag:
             self._due_at = runtime.get_time() + SAMPLE_INTERVAL_S
             await asyncio.sleep(SAMPLE_INTERVAL_S)
             self.record_lag(max(0.0, runtime.get_time() - self._due_at))
-            runtime.batcher.is_active = self.standing_lag_s >= BATCHING_LAG_S

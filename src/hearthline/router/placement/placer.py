@@ -47,6 +47,7 @@ class Placer:
         self.shares_by_model = defaultdict[str, SlotShares](SlotShares)
         self.get_time = runtime.get_time
         self.rng = runtime.rng
+        self._batcher = runtime.batcher
         self.is_tenant_blocked: Callable[[str, float], bool] = lambda tenant, now: False
         """Whether the tenant's queued flex work must wait, for crashes or journal space."""
         self.saves_energy = False
@@ -77,7 +78,7 @@ class Placer:
                 )
             return self._flex_queues[demand.model].add_request(demand, handle_result)
         search = self._create_search(demand, handle_result, 0.0)
-        search.advance()
+        self._batcher.run_step(Search.advance, search)
         return search
 
     def record_flex_output(self, demand: Demand, token_count: int) -> None:
