@@ -21,6 +21,8 @@ _STEP_MS = round(1000 * STEP_S)
 
 class FlushSchedule:
     def __init__(self, get_cpu_time: Callable[[], float], min_interval_ms: int) -> None:
+        self.core_fraction = 0.0
+        """The share of its core that the router has used before the latest grants."""
         self._min_interval_ms = self._interval_ms = min_interval_ms
         self._get_cpu_time = get_cpu_time
         self._measured_at, self._measured_cpu_s = -math.inf, 0.0
@@ -29,7 +31,8 @@ class FlushSchedule:
         """Return `flush_interval_ms` and `flush_offset_ms` for a grant that is sent at `now`."""
         if (age_s := now - self._measured_at) > _LOAD_WINDOW_S:
             cpu_s = self._get_cpu_time()
-            level = bisect.bisect(_BUSY_CORE_FRACTIONS, (cpu_s - self._measured_cpu_s) / age_s)
+            self.core_fraction = (cpu_s - self._measured_cpu_s) / age_s
+            level = bisect.bisect(_BUSY_CORE_FRACTIONS, self.core_fraction)
             self._interval_ms = max(self._min_interval_ms, _BUSY_INTERVALS_MS[level])
             self._measured_at, self._measured_cpu_s = now, cpu_s
         # The hash modulo the number of routers decides which of them prefers the home.

@@ -34,6 +34,13 @@ _PREFILL_SHARE = 1 / 4
 """The share of the predicted first-token time for which a creation may wait for its batch."""
 _GRANT_WAIT_SHARE = 1 / 3
 """The share of a keyed grant's wait for the commit that the write may spend in its batch."""
+_MAX_GRANT_WAIT_SHARE = 3 / 4
+"""That share on a busy core. The write still leaves before an early grant."""
+_SATURATED_DELAY_S = 0.05
+"""The least wait of a creation on a saturated core. It is proportional to the core's load.
+
+A batch costs a router about 1 ms, so fewer of them shorten every other wait of a busy one.
+"""
 
 
 class KeyedCreation(Protocol):
@@ -127,14 +134,15 @@ class JournalEffects:
     def create_record(self, effect: events.CreateRecord, now: float) -> None:
         """Start the write of the record and the prompt, with the key's claim if there is one."""
         context, creation, delay_s = self.context, self._creation, 0.0
+        min_delay_s = _SATURATED_DELAY_S * context.dependencies.flush_schedule.core_fraction
         if attempt := self._attempts.current:
-            delay_s = min(
-                MAX_BATCH_DELAY_FACTOR * BATCH_DELAY_S,
-                _PREFILL_SHARE * (attempt.predicted_at - now),
-            )
+            delay_s = max(min_delay_s, _PREFILL_SHARE * (attempt.predicted_at - now))
+            delay_s = min(delay_s, MAX_BATCH_DELAY_FACTOR * BATCH_DELAY_S)
         elif creation:
             if context.state.may_grant_early:
-                delay_s = _GRANT_WAIT_SHARE * max(0.0, effect.grant_due_at - now)
+                wait_s = max(0.0, effect.grant_due_at - now)
+                min_delay_s = min(min_delay_s, _MAX_GRANT_WAIT_SHARE * wait_s)
+                delay_s = max(min_delay_s, _GRANT_WAIT_SHARE * wait_s)
             self._commit_due_at = effect.commit_due_at
             call_later = asyncio.get_running_loop().call_later
             due_events = (
