@@ -8,9 +8,11 @@ from unittest.mock import patch
 from hearthline.journal import outcomes
 from hearthline.router.claims import checks
 from hearthline.router.requests import writer
+from hearthline.store import keys
+from hearthline.store.etcd.confirmation import needs_confirmation
 from tests.support.journal_simulation import run_script
 from tests.support.simulation.limits import create_metro
-from tests.support.simulator import submit_request
+from tests.support.simulator import METRO, submit_request
 
 STREAM_COUNT = 100
 
@@ -35,6 +37,24 @@ def test_stream_spawns_no_task():
         assert counts.total() < STREAM_COUNT / 2, counts
 
     run_script(cluster, run_steps)
+
+
+def test_stream_asks_no_second_replica():
+    cluster, unconfirmed_prefixes = create_metro(16, 1), (keys.RECORD, keys.OUTCOME, keys.QUEUE)
+    is_confirmed = {}
+
+    def record_write(process, transaction, result):
+        if transaction.puts and not transaction.is_bulk:
+            for prefix in filter(transaction.puts[0][0].startswith, unconfirmed_prefixes):
+                is_confirmed[prefix] = needs_confirmation(transaction, result)
+
+    async def run_steps():
+        await submit_request(cluster, next(iter(cluster.routers)), 30)
+        await asyncio.sleep(1)
+
+    cluster.journals[METRO].observers.append(record_write)
+    run_script(cluster, run_steps)
+    assert is_confirmed == dict.fromkeys(unconfirmed_prefixes, False)
 
 
 def run_keyed_streams(count, interval_s):

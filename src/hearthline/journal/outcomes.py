@@ -274,7 +274,12 @@ class OutcomeStore:
         if unstored_ids:
             text_keys = [keys.TEXT + each.encode() for each in unstored_ids]
             puts.append(encode_expiry(text_keys, time_s + _MAX_TIME_LAG_S + TEXT_RETENTION_S, name))
-        write = Transaction(puts=puts, max_delay_s=BACKGROUND_DELAY_S, is_quota_exempt=True)
+        write = Transaction(
+            puts=puts,
+            max_delay_s=BACKGROUND_DELAY_S,
+            is_quota_exempt=True,
+            needs_confirmation=False,
+        )
         await self._store.transact(write)
         for request_id, delivery in deliveries.items():
             if delivery.is_complete:

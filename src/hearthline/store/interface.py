@@ -92,8 +92,9 @@ class Transaction(msgspec.Struct, frozen=True):
     needs_confirmation: bool = True
     """Whether a second replica must confirm that the conditions held, which takes a round trip.
 
-    Reads and failed conditions are always confirmed. Only the two commits of a plain stream clear
-    this, because their conditions fail only for a repeated write or a router that was fenced.
+    Reads and failed conditions are always confirmed. Only a plain stream's record, outcome and
+    receipt clear this, because their conditions fail only for a repeated or late write, or for a
+    router that was fenced.
     """
     as_of: "Result | None" = None
     """Lets a bulk read return any state from this result's on, which saves a commit."""
