@@ -33,7 +33,7 @@ The first rule needs the second, because a copy of a damaged database would conf
 | Confirm inside the commit queue | The next batch would wait. The queue takes a future in place of a result instead |
 | Confirm only on the configured endpoints | Five tests lost their service: after a replacement or a forced recovery, a router's file can name one running replica. The router now takes the others' URLs from etcd |
 
-The two commits of a plain stream are not confirmed if they succeed. For a wrong success, the replica must have missed the write that fenced this router,
+A plain stream's record, outcome and receipt are not confirmed if they succeed. For a wrong success, the replica must have missed the write that fenced this router,
 through damage to another key of that write, and the router must be alive and use that replica before the next comparison of hashes.
 
 `scripts/journal-benchmark cost` at 300 requests/s, alternately with release 0.8.0, three runs each: a create's p50 went from 25.3-26.1 ms to 23.8-25.3 ms,
@@ -83,7 +83,7 @@ A defragmentation ends with a rename, so the gate kills etcd for it unless the s
 One damaged replica gives no wrong answer and overwrites no other, by two rules:
 
 - **A router accepts a result only when a second replica has the same data,** and otherwise repeats the call on the next replica. So it must reach two replicas, unless etcd has one voter.
-  Only the success of a plain stream's two commits is not confirmed. With SQLite, a second index confirms each key and revision, and a difference rebuilds the file.
+  Only the success of a plain stream's record, outcome and receipt is not confirmed. With SQLite, a second index confirms each key and revision, and a difference rebuilds the file.
 - **etcd loads only a database that the supervisor has scanned.** The scan checks the file's structure, each revision and each checksum.
   A leader sends its whole database to a replica that is over 5,000 entries behind. The receiver's etcd is halted until that copy has passed the scan and, if other replicas serve, the leader's hash equals a majority's.
 

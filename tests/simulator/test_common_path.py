@@ -5,9 +5,13 @@ from collections import Counter
 from statistics import fmean
 from unittest.mock import patch
 
+import pytest
+
 from hearthline.journal import outcomes
+from hearthline.journal.requests import RequestJournal
 from hearthline.router.claims import checks
-from hearthline.router.requests import writer
+from hearthline.router.requests import search_effects, writer
+from hearthline.router.requests.flush_schedule import FlushSchedule
 from hearthline.store import keys
 from hearthline.store.etcd.confirmation import needs_confirmation
 from tests.support.journal_simulation import run_script
@@ -105,3 +109,26 @@ def test_outcome_that_cannot_be_encoded_becomes_an_explicit_failure(monkeypatch)
     with patch.object(writer._logger, "error") as log_error:
         run_script(cluster, run_steps)
     log_error.assert_called_once()
+
+
+@pytest.mark.parametrize("core_fraction", [0.0, 1.0])
+def test_busy_router_delays_creations_but_not_beyond_an_early_grant(monkeypatch, core_fraction):
+    cluster, create_request, delays_s = create_metro(16, 1), RequestJournal.create_request, []
+
+    def record_delay(journal, work, record, max_delay_s, *arguments, **options):
+        delays_s.append(max_delay_s)
+        return create_request(journal, work, record, max_delay_s, *arguments, **options)
+
+    async def run_steps():
+        await asyncio.sleep(2)
+        for key in (None, "key"):
+            await submit_request(cluster, next(iter(cluster.routers)), 3, idempotency_key=key)
+
+    monkeypatch.setattr(RequestJournal, "create_request", record_delay)
+    monkeypatch.setattr(search_effects, "plan_early_grant", lambda offer, demand, now: now + 0.03)
+    fraction = property(lambda _: core_fraction, lambda *_: None)
+    monkeypatch.setattr(FlushSchedule, "core_fraction", fraction, raising=False)
+    run_script(cluster, run_steps)
+    plain_s, keyed_s = delays_s
+    assert (plain_s >= 0.05, keyed_s > 0.015) == (bool(core_fraction),) * 2
+    assert keyed_s < 0.03
