@@ -135,6 +135,8 @@ class JournalEffects:
         """Start the write of the record and the prompt, with the key's claim if there is one."""
         context, creation, delay_s = self.context, self._creation, 0.0
         min_delay_s = _SATURATED_DELAY_S * context.dependencies.flush_schedule.core_fraction
+        if context.permit.demand.reply_delay_s:  # Its forwarder times out, or votes must follow.
+            min_delay_s = 0.0
         if attempt := self._attempts.current:
             delay_s = max(min_delay_s, _PREFILL_SHARE * (attempt.predicted_at - now))
             delay_s = min(delay_s, MAX_BATCH_DELAY_FACTOR * BATCH_DELAY_S)
