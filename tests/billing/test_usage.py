@@ -193,9 +193,9 @@ def test_report_refuses_a_reversed_period(tmp_path):
     assert run_report(tmp_path, ["acme"], "--from=2027-02-01", "--to=2027-01-01")[0] == 2
 
 
-def test_refused_request_has_no_record():
+async def test_refused_request_has_no_record():
     """K1297."""
     summary = OutcomeSummary(UsageRecord("r", "acme", "m", None, 0.0, REFUSED_STATUS))
     request = QueuedRequest(StoredBill(Bill(summary, CLOSES_S)), 1, None, False)
-    plan = plan_bill_update(QueuePage([], {"r": Delivery()}, 0), {"r": request}, [])
+    plan = await plan_bill_update(QueuePage([], {"r": Delivery()}, 0), {"r": request}, [])
     assert (plan.usage, plan.update.bills) == ([], {"r": None})

@@ -298,7 +298,7 @@ class _Pass:
         min_open_s = min(self._retention.outcome_s, _MIN_OPEN_BILL_S)
         max_created_at = self._runtime.get_wall_time() - min_open_s
         await add_closed_bills(self._archive.closed_bills, page, requests, max_created_at)
-        plan, time_s = plan_bill_update(page, requests, discarded_ids), self._archive_time_s
+        plan, time_s = await plan_bill_update(page, requests, discarded_ids), self._archive_time_s
         await map_concurrently(
             functools.partial(repeat_erasure, self._archive.objects),
             [

@@ -38,6 +38,8 @@ TEXT_RETENTION_S = 60.0
 """The retention of a `store: false` text after its delivery."""
 
 _NO_DELIVERY = Delivery()
+_REQUESTS_PER_STEP = 100
+"""About 2 ms of planning."""
 _SPARSE_SHARE = 1 / 40
 """The share of a page up to which a read is sparse. The next read then spans twice the time."""
 _FIRST_READ_S = 8
@@ -173,9 +175,7 @@ async def read_queued_requests(
     # One transaction, so that a request is seen either as unfinished or with its bill.
     unbilled_ids = [each for each in request_ids if keys.BILL + each.encode() not in found]
     found |= await _read_request_keys(store, unbilled_ids, (keys.BILL, keys.RECORD))
-    for index, request_id in enumerate(request_ids):
-        if not index % BULK_KEY_COUNT:
-            await asyncio.sleep(0)  # Lets streams proceed.
+    async for request_id in _iterate_in_steps(request_ids):
         name = request_id.encode()
         bill, early = found.get(keys.BILL + name), found.get(keys.EARLY_DELIVERY + name)
         stored = decode_entry(bill, StoredBill) if bill else None
@@ -210,7 +210,7 @@ async def add_closed_bills(
     await map_concurrently(add_closed_bill, late_ids)
 
 
-def plan_bill_update(
+async def plan_bill_update(
     page: QueuePage, requests: Mapping[str, QueuedRequest], discarded_ids: Iterable[str]
 ) -> BillPlan:
     """Apply the deliveries of `page` to their bills.
@@ -218,7 +218,8 @@ def plan_bill_update(
     Those of `discarded_ids` close without a record.
     """
     plan = BillPlan(BillUpdate(page.keys, dict.fromkeys(discarded_ids)), [], [], {}, {}, [], {})
-    for request_id, (stored, _, early_delivery, is_unfinished, closed_bill) in requests.items():
+    async for request_id in _iterate_in_steps(requests):
+        stored, _, early_delivery, is_unfinished, closed_bill = requests[request_id]
         delivery = (early_delivery or _NO_DELIVERY).merge(page.deliveries[request_id])
         if is_unfinished and not stored:
             if delivery != (early_delivery or _NO_DELIVERY):
@@ -247,6 +248,14 @@ def list_update_writes(update: BillUpdate, name: str) -> tuple[list[Put], list[b
     ]
     puts += [(key, encode_value(value)) for key, value in values.items() if value is not None]
     return puts, [key for key, value in values.items() if value is None]
+
+
+async def _iterate_in_steps(request_ids: Iterable[str]) -> AsyncIterator[str]:
+    """Yield `request_ids`, and let the event loop serve streams before each step."""
+    for index, request_id in enumerate(request_ids):
+        if not index % _REQUESTS_PER_STEP:
+            await asyncio.sleep(0)
+        yield request_id
 
 
 def _add_step(

@@ -4,7 +4,9 @@ A value is one version byte and a msgpack map, so a field with a default can be 
 migration.
 """
 
-from typing import TypeVar
+import functools
+from collections.abc import Callable
+from typing import Any, TypeVar
 
 import msgspec
 import zstandard
@@ -29,6 +31,10 @@ _small_compressor = zstandard.ZstdCompressor(
 )
 """A compressor whose hash table has 8 KiB instead of up to 128, for about 2% larger values."""
 _decompressor = zstandard.ZstdDecompressor()
+_get_decoder: Callable[[Any], msgspec.msgpack.Decoder[Any]] = functools.cache(
+    msgspec.msgpack.Decoder
+)
+"""`msgspec.msgpack.decode` analyses a type such as `dict[str, T]` at each call, in about 35 us."""
 _T = TypeVar("_T")
 
 
@@ -57,6 +63,7 @@ def decode_value(data: bytes, value_type: type[_T]) -> _T:
             if (size_bytes := zstandard.frame_content_size(payload)) > _MAX_DECODED_BYTES:
                 raise ValueError(f"it has {size_bytes} bytes, limit {_MAX_DECODED_BYTES}")
             payload = _decompressor.decompress(payload)
-        return msgspec.msgpack.decode(payload, type=value_type)
+        value: _T = _get_decoder(value_type).decode(payload)
+        return value
     except (ValueError, RecursionError, zstandard.ZstdError) as error:
         raise CorruptValueError(f"journal value cannot be decoded: {error}") from error
