@@ -218,7 +218,7 @@ def test_planned_stop_waits_for_a_majority_of_other_voters(name, others, waited_
         for other, role in zip("abcde".replace(name, ""), others, strict=False)
         if role != "-"
     ]
-    assert rules.may_stop(name, reports, 1 + len(others), waited_s) is expected
+    assert rules.may_stop(name, reports, 1 + len(others), waited_s, waited_s) is expected
 
 
 def test_regression_stops_its_own_generation_only():

@@ -18,7 +18,7 @@ from hearthline.replica.server import wait_until_redundant
 from hearthline.store.etcd.endpoint import Endpoint
 from hearthline.store.etcd.schema import Method
 from hearthline.store.interface import StoreUnavailableError
-from hearthline.store.witness.messages import Phase
+from hearthline.store.witness.messages import TICK_INTERVAL_S, Phase
 from tests.support.replica_states import REPLICAS
 
 START_TIMEOUT_S = 0.2
@@ -136,6 +136,26 @@ async def test_planned_stop_heeds_a_stop_that_overtakes_an_answer(replica, monke
     await wait_until_redundant(replica)
     seen = [[e.name for e in call.args[1] if e.is_stopping] for call in may_stop.call_args_list]
     assert seen == [["b"], []]
+
+
+async def test_planned_stop_waits_for_a_replica_that_restarts_late_in_its_wait(
+    replica, monkeypatch
+):
+    """K1975. `b` answers without voting for longer than the timeout of an absence, and restarts."""
+    own, round_count = replace(replica.exchange.build_own_report(), is_voter=True), 0
+    monkeypatch.setattr(replica, "is_voting", lambda: True)
+    monkeypatch.setattr(rules, "ABSENT_STOP_TIMEOUT_S", 5 * TICK_INTERVAL_S)
+
+    async def exchange_reports(_, other, report):
+        nonlocal round_count
+        if other.name != "b":
+            return None if other.name == "e" else replace(own, name=other.name)
+        round_count += 1
+        return None if round_count == 7 else replace(own, name="b", is_voter=round_count > 7)
+
+    monkeypatch.setattr(Group, "exchange_reports", exchange_reports)
+    await wait_until_redundant(replica)
+    assert round_count == 8
 
 
 @pytest.mark.parametrize(

@@ -215,9 +215,12 @@ def may_remove_voter(voter_count: int, replica_count: int) -> bool:
     return count_majority(voter_count - 1) >= count_majority(replica_count)
 
 
-def may_stop(name: str, reports: Sequence[PeerReport], replica_count: int, waited_s: float) -> bool:
+def may_stop(
+    name: str, reports: Sequence[PeerReport], replica_count: int, waited_s: float, absent_s: float
+) -> bool:
     """Return whether the voter `name` ends its planned stop. `reports` are of those that answer.
 
+    `absent_s` is the part of `waited_s` since a majority of the others last answered.
     Voters that wait to stop go in the order of their names. If all wait, the metro shuts down.
     """
     voters, majority = [each for each in reports if each.is_voter], count_majority(replica_count)
@@ -225,7 +228,8 @@ def may_stop(name: str, reports: Sequence[PeerReport], replica_count: int, waite
         return True
     if all(each.is_stopping for each in reports):
         return True
-    return waited_s >= (STOP_TIMEOUT_S if len(reports) >= majority else ABSENT_STOP_TIMEOUT_S)
+    is_absent = len(reports) < majority and absent_s >= ABSENT_STOP_TIMEOUT_S
+    return is_absent or waited_s >= STOP_TIMEOUT_S
 
 
 def _find_successor_address(state: ReplicaState, view: View, source: str) -> str | None:

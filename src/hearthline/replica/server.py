@@ -209,6 +209,7 @@ async def wait_until_redundant(replica: Replica) -> None:
     """
     config, exchange, get_time = replica.config, replica.exchange, asyncio.get_running_loop().time
     replica.is_stopping, started_at = True, get_time()
+    answered_at = started_at
     while replica.is_voting():
         exchange.stopping_names.clear()
         report = exchange.build_own_report()
@@ -223,7 +224,10 @@ async def wait_until_redundant(replica: Replica) -> None:
             for each in answers
             if each.name in reports
         ]
-        if rules.may_stop(config.name, present, len(config.replicas), get_time() - started_at):
+        now, replica_count = get_time(), len(config.replicas)
+        if len(present) >= rules.count_majority(replica_count):
+            answered_at = now
+        if rules.may_stop(config.name, present, replica_count, now - started_at, now - answered_at):
             break
         replica.set_phase(replica.phase, "waiting to stop until the others have a majority")
         await asyncio.sleep(TICK_INTERVAL_S)
