@@ -182,3 +182,19 @@ async def test_start_fails_only_beside_a_leader(
     else:
         with pytest.raises(TimeoutError):
             await asyncio.wait_for(detection, 0.1)
+
+
+@pytest.mark.parametrize(("voter_names", "expected_count"), [("bc", 0), ("bcd", 1)])
+async def test_periodic_comparison_needs_a_majority_of_other_voters(
+    replica, monkeypatch, voter_names, expected_count
+):
+    report = replace(replica.exchange.build_own_report(), is_voter=True)
+    for name in voter_names:
+        await replica.exchange.receive_report(replace(report, name=name))
+    monkeypatch.setattr(member, "DATA_CHECK_INTERVAL_S", 0)
+    scan = mock.AsyncMock(side_effect=[Verdict.UNKNOWN, Verdict.DAMAGED])
+    monkeypatch.setattr(DataCheck, "scan_own_data", scan)
+    monkeypatch.setattr(DataCheck, "check_own_data", compare := mock.AsyncMock())
+    replica.set_phase(Phase.VOTER, "")
+    await member.MemberRunner(replica, lambda: False)._check_data_periodically()
+    assert compare.call_count == expected_count

@@ -329,7 +329,7 @@ class MemberRunner:
             duration_s = 0.0
             for check, damage_reason in (
                 (self._data_check.scan_own_data, DAMAGE_REASON),
-                (self._data_check.check_own_data, _DIFFERENCE_REASON),
+                (self._compare_if_redundant, _DIFFERENCE_REASON),
             ):
                 started_at = self._runtime.get_time()
                 if (verdict := await check()) is Verdict.DAMAGED:
@@ -337,6 +337,16 @@ class MemberRunner:
                 if verdict is Verdict.INTACT:
                     duration_s += self._runtime.get_time() - started_at
             interval_s = max(DATA_CHECK_INTERVAL_S, _DATA_CHECK_INTERVAL_FACTOR * duration_s)
+
+    async def _compare_if_redundant(self) -> Verdict:
+        """Compare the data only while a majority votes without this replica.
+
+        Otherwise each hash stalls all confirmed commits, and the voters are too few to outvote it.
+        """
+        voter_count = sum(report.is_voter for report in self._exchange.get_reports().values())
+        if voter_count < rules.count_majority(len(self._replica.config.replicas)):
+            return Verdict.UNKNOWN
+        return await self._data_check.check_own_data()
 
     async def _check_received_databases(
         self, gate: SnapshotGate, report_tick: Callable[[], None]
