@@ -49,3 +49,17 @@ Deletes that each hit another segment cost a read and a write of that segment. 3
 
 An erased record must keep the offsets of the others, which the index and routers of 0.9.0 use. So only zeros at a segment's end are replaced by a trailer.
 Deleting a wholly erased segment was rejected, because a late copy of its upload would bring the text back. Compressing a segment was rejected, because a router of 0.9.0 would write zeros into the compressed data.
+
+## The first router's share
+
+At 1.9 times the peak, the router with the jobs used 0.93 of a core, and the others 0.82. A profile gave nine tenths of the jobs' own time to the archiver, which takes about 0.15 ms for each request of the metro.
+A timer around each step of the jobs' tasks showed that its planning blocked the loop for 20 to 60 ms in each pass, at 380 requests/s. No other job had a step above 15 ms after the start.
+
+| Option | Result |
+|---|---|
+| **Plan in steps of 100 requests** | About 2 ms each. Bulk reads and their confirmations remain, at 10 to 20 ms |
+| **Cache the decoders of stored values** | msgspec analysed the type of each queue entry anew: 38 us instead of 12, of the archiver's 150 |
+| Rotate the archiver among the routers | Not built. A pass would still be one burst on one router, so chat would wait as long in all |
+| Bulk transactions of 250 keys | Not built. At 3,000 requests/s their sequential round trips would take most of each second |
+
+The journal does not cause the oscillation of a spike. In each dip of `many-tenants.toml`, the 90th percentile of the time until an engine had the prompt passed 1.1 s about 1.5 s before the outcomes' commits slowed. Compactions were 30 s apart, and the dips 10 s.

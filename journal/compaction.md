@@ -113,3 +113,46 @@ Its homes are faster than real ones and have no faults, no request has an idempo
 | Largest router's RSS, in minutes 1, 9 and 20 | 107, 124 and 125 MB |
 | Largest replica's RSS; without its mapped file | 3.1-3.3 GB; 0.45-0.60 GB |
 | Cores of all routers; of all replicas | 2.8-2.9; 4.6-5.2 |
+
+## Stalls under a large batch
+
+[K1073](bugs/K1073.md) blamed the bytes that a compaction rewrites. `scripts/journal-benchmark load` now sends 50 confirmed writes a second beside its load, and prints each period in which they take over 100 ms.
+With it, etcd's histograms and Go's trace of its collector, the stalls had four causes. All runs shared the disk with other benchmarks: it had 3,700 to 5,100 writes and 40 to 57 MB a second, and was busy for 33 to 45% of the time.
+
+| Cause | Evidence | Change |
+|---|---|---|
+| A batch of 50,000 keys holds the lock for 0.2 s, and the 10 ms between two batches do not drain the backlog | The tables below | Batches of 10,000 |
+| Each call copies etcd's whole write buffer, at its largest size so far | A replica allocated 220 MB a second, or 290 KB for each request. Its collector marked for 30 to 90 ms of every second | A commit of the database after 4,800 operations |
+| A hash stops its member for 0.2 to 0.8 s. With two voters, every confirmed commit needs both | Two periodic comparisons that met a compaction cost 67 streams | No periodic comparison without a spare voter. It could not have evicted a replica |
+| The first phase of a compaction | 0.4 s on each replica at 760 requests/s | None. See below |
+
+One replica without TLS got the writes of 760 requests/s, 60% of them lines, with 110 MB in use. Each cell has two compactions, and the slow disk one.
+
+| Keys in a batch | Slowest write, healthy disk | With fsyncs of 100 ms |
+|---|---|---|
+| 50,000 | 169 and 584 ms | 2.4 s |
+| **10,000** | 44 and 60 ms | A write timed out, after over 5 s |
+
+Three replicas and five clients shared five cores, for two compactions each (`--requests-per-s 760 --line-share 0.6 --duration-s 70`):
+
+| Keys in a batch | Slowest probe | Time with slow commits |
+|---|---|---|
+| 50,000 | 555 and 693 ms | 0.78 and 1.14 s |
+| **10,000** | 129 and 325 ms | 0.12 and 0.84 s |
+| 4,000 | 197 and 308 ms | 0.48 and 0.60 s |
+
+So below 10,000 the first phase is the stall, and smaller batches only add fsyncs. A limit of 3,000 operations on the buffer alone halved the collections, and took etcd from 2.60 to 2.18 ms a request, and the probes' p99 from 61 to 44 ms, in one pair of runs.
+The chosen 4,800 adds no commit at the peak load, where a slow disk could not afford one.
+
+**The cost** is five times as many fsyncs in a compaction. A replica that starts on a slow disk therefore gets up to five times both limits. One whose disk becomes slow later keeps the small batches.
+No compaction starts then for 120 s, but one that is running or overdue stalls commits for about three times as long as before.
+
+| Rejected | Why |
+|---|---|
+| Many small compactions, which the router could pause | Each visits every live key twice, which takes 0.3 s. They would also overtake most comparisons of hashes |
+| The `array` free list | It halved the disk's write operations, but the stalls were the same (279 and 607 ms). Each allocation of several pages moves the whole list, which is long after an outage |
+| Compacting to an older revision, whose keys have all been deleted since | etcd keeps what was live at that revision, so the same pages are rewritten |
+| Restarting etcd when its disk becomes slow | It would cause elections on slow disks ([K439](bugs/K439.md)) |
+
+**What stands in the way** is the first phase, which etcd runs on all replicas at once and cannot pace. With spare cores it hides: on seven cores, no probe took over 100 ms in the last 40 s of a run at 600 requests/s with 230 MB.
+In a soak whose three replicas share six cores with the link emulator, outcomes still take 0.2 to 0.4 s for about a second of some compactions.
