@@ -28,6 +28,33 @@ token, and frames are what a router pays for.
 Reference cycles between a call, its parser and its attempt waited for the garbage collector, whose
 threshold is high. Breaking them took the agent from 47 to 31 MB after 3,000 requests.
 
+## Tokens in batches
+
+At three times the peak an agent cost 15 ms a request, and the aim was half. A request had 220 tokens, 35 flushes, 70 reads, 7 reservations, 5 health checks and
+12,600 function calls. Figures are for 20 homes and one router in such a spike, with the variants side by side on 3 cores each. The machine's speed varies by 10% between cores and minutes.
+
+| Change | Agent, ms a request | Fake engine, unchanged | Ratio |
+|---|---|---|---|
+| None, two runs | 18.1; 20.1 | 9.3; 10.5 | 1.94; 1.92 |
+| A read is decoded at once, by a schema for plain text, and its tokens are joined | 16.5 | 9.6 | 1.72 |
+| **Also: a flush that finds output schedules the next, so no token wakes the agent**, three runs | 16.9; 17.3; 16.4 | 10.3; 10.5; 10.4 | 1.63; 1.65; 1.58 |
+| Also huge pages, which covered 30% of the heap (rejected) | 17.4 | 10.7 | 1.63 |
+
+With 80 homes, one run each, the first three rows had 14.8, 12.9 and 12.7 ms. The second change is the fixed tick that was rejected above. It now adds few frames, because
+routers ask for output at fixed times anyway: a request had 37 messages to the router before, and 39 after.
+
+The guess that the cost was mostly per token was wrong. A token's parsing is now about 15% of the agent, and the profile is flat:
+
+| Step | Share | Why it stays |
+|---|---|---|
+| 38 flushes: the engine's socket, parsing, a TLS frame | 37% | The router's interval and the reader's pace set their number |
+| Routers' messages, half of it for reservations | 26% | Placement sets their number |
+| A health check before each pull | 8% | Recent output does not prove that the engine still responds |
+| Panel polls and lease checks | 10% | The power lease needs both, four times a second |
+
+The limit for this design is its system calls and TLS, about a fifth of the profile or 2.5 ms a request. The remainder is Python, at about 1 µs a call on this VM, and no function has over 5%.
+Halving it would take fewer flushes, which a reader would notice.
+
 ## Memory in a long run
 
 In `scripts/soak`, a process of 20 agents with 100 links grew from 44 to 52 MB over about 108,000 requests,

@@ -58,6 +58,31 @@ routers, 2.3 for the journal, 1.9 for the generator and 1.7 for links, panels an
 fits 32 cores with a process for each home, but only on an otherwise idle machine: affinity does not
 keep other programs off those cores.
 
+## Groups of cores
+
+Validity once averaged all cores, so idle cores of the journal hid saturated homes ([K1060](bugs/K1060.md)). It now covers each group, and each process of homes ([K1921](bugs/K1921.md)).
+A router's own core is exempt. Routers that would take over a third of the cores share a quarter of them, and that group is checked.
+
+Packed homes had 15 of 32 cores and were 85 to 100% busy in a spike, while the 12 others were half idle. They now get two thirds of the cores that are not the routers'.
+Each row is one valid run with 10 homes a process. On 32 cores, unrelated jobs at idle priority added about 3 busy cores to the homes' group.
+
+| Load | Homes, routers, cores | Peak of the homes' cores | Peak of the others |
+|---|---|---|---|
+| 3x | 80, 1, 8 | 3.1 of 4 | 1.6 of 3 |
+| 10x with SDK retries | 80, 1, 8 | 3.4 of 4 | 1.9 of 3 |
+| 3x (`many-tenants`), two runs | 400, 5, 32 | 16.0 and 15.9 of 18 | 6.6 of 9 |
+| 10x with SDK retries | 400, 5, 32 | 16.2 of 18 | 8.4 of 9 |
+
+The aim was to halve the homes' CPU time. [The agent](node-agent.md#tokens-in-batches) gained 15%, and the rest is unchanged:
+
+| Part, at 3x | Cores | What stands in the way |
+|---|---|---|
+| Fake engines | 5.3 | The write of each token to its socket is 44% of the profile, and the timer of each decode step is most of the rest. `stream_interval_s` removes both, but changes what an agent sees |
+| Delay lines and launcher | 1.5 | A longer tick [adds delay to every link](link-emulation.md#shards-and-tick), and these cores are not the limit |
+| Load generator | 1.3 | It parses and checks each chunk. Not attempted, for the same reason |
+
+Huge pages gained nothing in engines or agents. Neither did larger processes: a request cost an agent 12.7 ms with 10 homes a process, 12.9 ms with 20 and 14.0 ms with 40, in single runs.
+
 ## Packing homes
 
 Ten homes a process lowered the homes' CPU from 18.2 to 12.9 cores in the first two rows above, and

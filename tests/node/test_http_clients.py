@@ -258,7 +258,6 @@ async def test_paused_output_arrives_on_resume_and_the_end_without_one():
 
 @pytest.mark.parametrize("extra_fields", [{}, {"system_fingerprint": "b1"}])
 async def test_tokens_of_one_read_are_joined_and_precede_its_later_events(extra_fields):
-    """K1920: token by token, the scheduler took them for an engine without any token interval."""
     deltas = [*({"content": text} for text in "abcd"), {"reasoning": "r"}, {"content": "e"}]
     chunks = [build_chunk_fields(delta) | extra_fields for delta in deltas]
     events = encode_stream(*chunks, end=b"data: {\n\n").removeprefix(STREAM_HEAD)

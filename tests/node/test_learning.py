@@ -1,5 +1,6 @@
 """What the agent learns about an engine's speed and cache, and what it tells the routers."""
 
+import math
 import random
 from asyncio import sleep
 
@@ -289,3 +290,19 @@ def test_turns_of_a_long_conversation_keep_the_estimate_of_a_whole_prompt(has_on
         features = model.build_features(cached_tokens + new_tokens, cached_tokens, False)
         model.add_sample(features, new_tokens / 7000)
     assert model.predict_s(model.build_features(12_000, 0, False)) > 0.8 * 12_000 / 7000
+
+
+@pytest.mark.parametrize(("gap_s", "is_chunked"), [(0.0001, False), (0.1, True)])
+@with_home()
+async def test_outputs_of_one_read_do_not_show_a_chunked_prefill(home, gap_s, is_chunked):
+    """K1920: a flush during a prefill reads tokens that were generated before it."""
+    home.router.start_attempt("stream")
+    home.engine.calls[0].emit_text("text", 200)
+    home.router.start_attempt("prefill", prompt_tokens=4000, time_left_ms=10_000)
+    await sleep(0.3)
+    for _ in range(3):
+        home.engine.calls[0].emit_text()
+        await sleep(gap_s)
+    scheduler = home.agent.ledger.gpus[0].scheduler
+    assert scheduler.running
+    assert math.isfinite(scheduler._interleaved_token_s) == is_chunked

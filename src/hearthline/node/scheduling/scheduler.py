@@ -24,6 +24,8 @@ _INITIAL_CANCEL_TOKENS = 256
 """Half of the batch size with which the node starts its engines."""
 _CALL_LATENCY_S = 0.2
 """Bounds the time that a call needs to reach the engine on a busy machine."""
+_SAME_READ_S = 0.001
+"""Outputs that are closer came in one read, and may all have preceded the running prefill."""
 _FURTHER_LONG_SAFETY_FACTOR = 3.0
 """Replaces `SAFETY_FACTOR` for a long job on a GPU that already has one."""
 _MAX_PACING_DEBT_S = 0.5
@@ -175,6 +177,8 @@ class PrefillScheduler:
         ):
             token_s = (now - previous.at) / max(1, token_count)
             if self._interleaved_token_s == math.inf:
+                if now - previous.at < _SAME_READ_S:
+                    return
                 self._interleaved_token_s = max(token_s, self._cancel_s)
             change_s = parameters.LEARNING_RATE * (token_s - self._interleaved_token_s)
             self._interleaved_token_s += change_s
