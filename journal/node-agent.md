@@ -40,7 +40,7 @@ At three times the peak an agent cost 15 ms a request, and the aim was half. A r
 | **Also: a flush that finds output schedules the next, so no token wakes the agent**, three runs | 16.9; 17.3; 16.4 | 10.3; 10.5; 10.4 | 1.63; 1.65; 1.58 |
 | Also huge pages, which covered 30% of the heap (rejected) | 17.4 | 10.7 | 1.63 |
 
-With 80 homes, one run each, the first three rows had 14.8, 12.9 and 12.7 ms. The second change is the fixed tick that was rejected above. It now adds few frames, because
+With placement's fewer reservations too, a full metro at 1.9x fell from 14.9 to 9.9 ms. With 80 homes, one run each, the first three rows had 14.8, 12.9 and 12.7 ms. The second change is the fixed tick that was rejected above. It now adds few frames, because
 routers ask for output at fixed times anyway: a request had 37 messages to the router before, and 39 after.
 
 The guess that the cost was mostly per token was wrong. A token's parsing is now about 15% of the agent, and the profile is flat:

@@ -71,6 +71,7 @@ Each row is one valid run with 10 homes a process. On 32 cores, unrelated jobs a
 | 3x | 80, 1, 8 | 3.1 of 4 | 1.6 of 3 |
 | 10x with SDK retries | 80, 1, 8 | 3.4 of 4 | 1.9 of 3 |
 | 3x (`many-tenants`), two runs | 400, 5, 32 | 16.0 and 15.9 of 18 | 6.6 of 9 |
+| 1.9x (the first 120 s of `realistic.toml`) | 400, 5, 32 | 15.4 of 18 | 6.3 of 9 |
 | 10x with SDK retries | 400, 5, 32 | 16.2 of 18 | 8.4 of 9 |
 
 The aim was to halve the homes' CPU time. [The agent](node-agent.md#tokens-in-batches) gained 15%, and the rest is unchanged:
