@@ -2,6 +2,7 @@
 
 import asyncio
 import random
+from pathlib import Path
 
 import pytest
 from msgspec.structs import replace
@@ -10,9 +11,18 @@ from hearthline.protocol.messages import Pull
 from hearthline.testbed.faults import FaultRunner
 from hearthline.testbed.outcomes import get_status, is_clean_800
 from hearthline.testbed.plan import build_plan
-from hearthline.testbed.scenario import Event, GpuClass, Links, Metro, Scenario
+from hearthline.testbed.scenario import (
+    Event,
+    GpuClass,
+    Links,
+    Metro,
+    Scenario,
+    Workload,
+    load_scenario,
+)
 from hearthline.testbed.simulator.cluster import SimulatedCluster
 from hearthline.testbed.simulator.configs import SimulationSettings
+from hearthline.testbed.simulator.runner import simulate_scenario
 from tests.support.simulation.forwarding import set_weights
 from tests.support.simulator import METRO, create_cluster, create_request, run_requests
 
@@ -67,6 +77,22 @@ def test_saturated_router_recovers_from_a_pause(role):
         events=(Event(2, "pause", role=role, share=1, for_s=5),),
     )
     assert compute_goodput_per_s(seconds[10:14]) >= 30
+
+
+def test_slow_agents_get_no_more_reservations_than_they_can_answer():
+    """K1021. The GPUs could serve about 130 requests a second."""
+    scenario = load_scenario(Path(__file__).parents[2] / "scenarios/realistic.toml", seed=1)
+    scenario = replace(
+        scenario,
+        duration_s=16,
+        warmup_s=8,
+        events=(),
+        metros=(replace(scenario.metros[0], nodes=80, routers=1),),
+        workload=Workload(requests_per_s=180, tenants=1800),
+    )
+    report = simulate_scenario(scenario, SimulationSettings(agent_cpu_speed=0.008))
+    assert report["violations"] == []
+    assert report["goodput_per_s"] >= 115
 
 
 def test_retries_of_many_small_tenants_displace_few_first_attempts():

@@ -48,6 +48,7 @@ class Placer:
         self.get_time = runtime.get_time
         self.rng = runtime.rng
         self._batcher = runtime.batcher
+        self.unanswered_count = 0
         self.is_tenant_blocked: Callable[[str, float], bool] = lambda tenant, now: False
         """Whether the tenant's queued flex work must wait, for crashes or journal space."""
         self.saves_energy = False

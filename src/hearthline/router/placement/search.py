@@ -25,6 +25,15 @@ from hearthline.router.placement.reservations import HOLD_S, Reservation
 _SCHEDULING_DELAY_S = 0.01
 """A few time slices of the operating system, for which any reply may wait."""
 _GRAY_JITTER_S = 0.04
+_WINDOW_PER_GPU = 0.18
+_MIN_WINDOW = 12
+_MIN_WINDOW_OCCUPANCY = 0.1
+"""The window grows as the metro empties, because slow replies then show gray links, not load."""
+_MIN_ROUND_SIZE = 2
+"""Beyond this, a round sends only what fits the router's window of unanswered reservations.
+
+Late replies make offers less likely, so slow agents would otherwise get ever more reservations.
+"""
 
 ResultHandler: TypeAlias = Callable[[Reservation | None], None]
 """Gets an offer that it must grant or release, or None if no GPU meets the deadline."""
@@ -39,6 +48,8 @@ class Environment(Protocol):
 
     get_time: Callable[[], float]
     rng: random.Random
+    unanswered_count: int
+    """The reservations of all running searches that no node has answered yet."""
 
     def call_soon(self, callback: Callable[[], None]) -> None: ...
 
@@ -107,6 +118,7 @@ class Search:
     def cancel(self) -> None:
         for reservation in self._pending.values():
             reservation.release()
+            self._environment.unanswered_count -= not reservation.is_answered
         if self._offer:
             self._offer.release()
         if self._timer:
@@ -152,6 +164,7 @@ class Search:
         Return whether the search is still running.
         """
         if not reservation.is_answered:
+            self._environment.unanswered_count -= 1
             reservation.is_answered, reservation.answered_at = True, self._environment.get_time()
         if not self._has_reply and reservation.gpu.node.is_open:
             self._has_reply = True
@@ -264,8 +277,12 @@ class Search:
         self._round_count = min(self._round_count + 1, parameters.ROUND_COUNT)
         self._contention = 0
         costs = self._costs.choose_gpus(excluded, self._round_count, now, rng)
+        gpus = self._costs.pool.local
+        window = max(_MIN_WINDOW, _WINDOW_PER_GPU * len(gpus.partition_index.speeds))
+        window /= max(gpus.occupancy, _MIN_WINDOW_OCCUPANCY) ** 2
+        max_size = max(_MIN_ROUND_SIZE, window - self._environment.unanswered_count)
         for gpu, cost in costs.items():
-            if cost < max_cost:
+            if cost < max_cost and len(self._pending) - pending_count < max_size:
                 self._reserve_gpu(gpu, cost, now)
         if len(self._pending) == pending_count:
             return not self._offer and self._start_round(max_cost, now)
@@ -288,6 +305,7 @@ class Search:
             self._reservation_count + 1,
             now + self._round_s,
         )
+        self._environment.unanswered_count += 1
         link_delay_s = 2 * gpu.node.health.rtt_s
         time_left_s = demand.deadline_at - now - link_delay_s - parameters.DELIVERY_MARGIN_S
         # After a failed round, or for a cached prefix, the end of a stream is worth a wait.
