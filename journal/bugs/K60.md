@@ -12,7 +12,7 @@
 
 **Symptom:** A repeat of an accepted `Idempotency-Key` gets 429 in an overload, and 503 while a metro that may hold the key is down.
 
-**Cause:** An overloaded router limits its key lookups and does not wait for a slow one. Only the metro that stores a key can answer for it.
+**Cause:** An overloaded router limits its key lookups, and waits only briefly for the one replica that it asks first. Only the metro that stores a key can answer for it.
 
 **Fix:** None makes the repeat attach. A 429 to a keyed call now says that an earlier call's request may be running, and to retry with the same key. Its status, code and timing are unchanged.
 
@@ -22,9 +22,9 @@ A completed lookup does not prove absence either, because the first call may not
 only move the wait: one silent router would stop all keyed requests. The remaining choice is the status. A 503 would go to new keyed requests too, which
 must get a busy reply. Retries cannot be singled out, because SDKs mark the retry of a 429 in the same way.
 
-**Test:** `tests/api/test_chat.py::test_busy_reply_does_not_deny_an_earlier_call_with_its_key`. `tests/simulator/test_keys.py::test_repeat_attaches_in_an_overload` shows the 429.
+**Test:** `tests/api/test_chat.py::test_busy_reply_does_not_deny_an_earlier_call_with_its_key`. `tests/simulator/test_keys.py::test_repeat_attaches_in_an_overload` shows the 429 without a lookup. With one, a repeat now attaches in spite of a slow leader.
 
-**Failed attempts:** Without `KeyLookup.resolve_overload`, every refusal waits for its lookup, and the expected failure passes. That was not kept.
-It gives up the busy reply within 150 ms, which `test_overloaded_owner_waits_for_a_slow_key_lookup_only_for_a_retry` requires for the same input,
+**Failed attempts:** Without `KeyLookup.resolve_overload`, every refusal waits for its lookup. That was not kept.
+It gives up the busy reply within 150 ms, which `test_overloaded_owner_waits_for_a_slow_key_lookup_only_for_a_repeat` requires for a new key,
 and beyond 50 lookups a second a repeat still gets 429. Without that limit, a flood of refusals would load the journal.
 The 503 cannot be removed, because the outcome is stored only in the metro that is down.

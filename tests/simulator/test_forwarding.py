@@ -190,13 +190,13 @@ def test_overloaded_fleet_of_many_metros_refuses_after_one_hop():
 
 
 @pytest.mark.parametrize(
-    ("journal_rtt_s", "retry_count", "expected_status"),
-    [(0, 0, 200), (0.09, 0, 429), (0.09, 1, 200)],
+    ("journal_rtt_s", "retry_count", "is_repeat"),
+    [(0, 0, True), (0.09, 0, False), (0.09, 0, True), (0.09, 1, True)],
 )
-def test_overloaded_owner_waits_for_a_slow_key_lookup_only_for_a_retry(
-    journal_rtt_s, retry_count, expected_status
+def test_overloaded_owner_waits_for_a_slow_key_lookup_only_for_a_repeat(
+    journal_rtt_s, retry_count, is_repeat
 ):
-    cluster, (request, *others), repeats = create_fleet(), create_requests(61), []
+    cluster, (request, new_request, *others), repeats = create_fleet(), create_requests(62), []
     others = [replace(each, row=replace(each.row, tenant="other")) for each in others]
 
     async def repeat_request():
@@ -206,12 +206,13 @@ def test_overloaded_owner_waits_for_a_slow_key_lookup_only_for_a_retry(
         await submit_keyed(cluster, others)
         for metro in cluster.plan.metros.values():
             cluster.hosts[await cluster.find_leader(metro.name)].rtt_s = journal_rtt_s
-        repeats.extend(await submit_keyed(cluster, [replace(request, retry_count=retry_count)]))
+        last = replace(request if is_repeat else new_request, retry_count=retry_count)
+        repeats.extend(await submit_keyed(cluster, [last]))
 
     assert len(run_requests(cluster, [], repeat_request).audit.traces) == 1
     (call,) = repeats[0].calls
-    assert call.http_status == expected_status
-    assert expected_status == 200 or call.ended_at - call.started_at < 0.15
+    assert call.http_status == (200 if is_repeat else 429)
+    assert is_repeat or call.ended_at - call.started_at < 0.1
 
 
 def test_idle_entries_keep_their_links_and_do_not_poll_each_other():

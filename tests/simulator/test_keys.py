@@ -9,10 +9,11 @@ from hearthline.claims.election import Election
 from hearthline.protocol.request_ids import parse_metro
 from hearthline.router.claims import maintenance
 from hearthline.router.failures import FLEET_BUSY, ROUTER_BUSY
+from hearthline.router.submission.key_lookup import LookupBudget
 from hearthline.testbed.scenario import Journal
 from hearthline.testbed.simulator.network import cut_routes
 from hearthline.testbed.simulator.scheduler import ProcessState
-from tests.support.expected_failures import expect_failure
+from tests.support.expected_failures import expect_failure_if
 from tests.support.simulation.forwarding import create_fleet, create_requests, submit_keyed
 from tests.support.simulation.keys import NAMES, NEW_REQUESTS, REQUESTS, Fleet, keep_requests_in
 from tests.support.simulator import make_call
@@ -405,8 +406,8 @@ async def start_keyed_requests(cluster, requests):
     return records
 
 
-@expect_failure("K60: an overloaded router refuses a repeat without waiting for its key's lookup")
-def test_repeat_attaches_in_an_overload():
+@expect_failure_if("is_flood", "K60: an overloaded router has no lookup left for a repeat")
+def test_repeat_attaches_in_an_overload(monkeypatch, is_flood):
     cluster, (request, *others) = create_fleet(), create_requests(61)
     others = [replace(each, row=replace(each.row, tenant="other")) for each in others]
 
@@ -415,6 +416,8 @@ def test_repeat_attaches_in_an_overload():
         for simulated in cluster.routers.values():
             simulated.router.requests.submit_request = lambda *_: ROUTER_BUSY
         await submit_keyed(cluster, others)
+        if is_flood:
+            monkeypatch.setattr(LookupBudget, "take_budget", lambda _: False)
         cluster.hosts[await cluster.find_leader(parse_metro(first.request_id))].rtt_s = 0.09
         return await submit_keyed(cluster, [request])
 

@@ -187,17 +187,8 @@ class ClaimTable:
             and not archive.may_be_archived(found.get(reads[len(digests) + index]), digest)
         ]
 
-    async def read_slot(
-        self,
-        key_hash: bytes,
-        *,
-        is_rebuilding: bool = False,
-        handle_filter_match: Callable[[], None] = lambda: None,
-    ) -> ClaimSlot:
-        """Read the claim of `key_hash`.
-
-        `handle_filter_match` precedes a read of the object store.
-        """
+    async def read_slot(self, key_hash: bytes, *, is_rebuilding: bool = False) -> ClaimSlot:
+        """Read the claim of `key_hash`."""
         if not self.state:
             await self.read_state()
         if not (earlier_state := self.state):
@@ -213,7 +204,6 @@ class ClaimTable:
             raise StoreUnavailableError("the journal's table of claims has not been rebuilt yet")
         time_s, versions = decode_journal_time(result), list[StoredClaim]()
         if archive.may_be_archived(result.find_entry(bucket_key), digest):
-            handle_filter_match()
             version = result.cluster_id, result.get_revision(bucket_key)
             versions += await self._find_archived_claims(digest, version, time_s)
         latest = None

@@ -1,6 +1,7 @@
 """The lookup of an idempotency key in this metro's claims, which precedes a refusal."""
 
 import asyncio
+import contextlib
 import math
 from http import HTTPStatus
 
@@ -83,7 +84,6 @@ class KeyLookup:
         self._refuse_at = received_at + MAX_SEARCH_S
         self._received_at = received_at
         self._started_at = math.inf
-        self._is_probable_repeat = False
         self._task: asyncio.Task[Claim | Failure | None] | None = None
         delay_s = self._refuse_at - _LEAD_S - runtime.get_time()
         self._timer = asyncio.get_running_loop().call_later(delay_s, self._start_read)
@@ -120,15 +120,19 @@ class KeyLookup:
         return failures.JOURNAL_UNAVAILABLE if had_time else failures.ROUTER_STALLED
 
     async def resolve_overload(self, failure: Failure) -> Claim | Failure:
-        """Return the key's claim if it is found before a busy reply is due, or else `failure`."""
-        timeout_s = self._received_at + _OVERLOAD_TIMEOUT_S - self._get_time()
-        if timeout_s <= 0:
-            return failure
-        await asyncio.wait([task := self._start_read()], timeout=timeout_s)
-        if self._is_probable_repeat:
-            return await self.resolve_refusal(failure, None)
-        found = task.result() if task.done() else None
-        return found if isinstance(found, Claim) else failure
+        """Return `failure` unless one replica shows a possible claim before a busy reply is due.
+
+        A confirmed read would wait for the router's commits, which an overload delays.
+        """
+        timeout_s, may_be_claimed = (
+            self._received_at + _OVERLOAD_TIMEOUT_S - self._get_time(),
+            False,
+        )
+        if timeout_s > 0:
+            with contextlib.suppress(StoreUnavailableError, TimeoutError):
+                async with asyncio.timeout(timeout_s):
+                    may_be_claimed = not await self._table.select_probably_free([self._key_hash])
+        return await self.resolve_refusal(failure, None) if may_be_claimed else failure
 
     def _start_read(self) -> asyncio.Task[Claim | Failure | None]:
         if not self._task:
@@ -136,11 +140,8 @@ class KeyLookup:
         return self._task
 
     async def _read_claim(self) -> Claim | Failure | None:
-        def record_match() -> None:
-            self._is_probable_repeat = True
-
         try:
-            slot = await self._table.read_slot(self._key_hash, handle_filter_match=record_match)
+            slot = await self._table.read_slot(self._key_hash)
         except StoreUnavailableError:
             return failures.JOURNAL_UNAVAILABLE
         return slot.claim

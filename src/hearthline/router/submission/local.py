@@ -120,8 +120,9 @@ class LocalSubmitter:
                 handle_repeat()
             if isinstance(handle, Failure) and lookup:
                 refused_id = None if isinstance(request, Failure) else request.info.request_id
+                is_new = isinstance(request, OwnedRequest) and bool(request.state.may_grant_early)
                 return await self.repeats.resolve_refusal(
-                    lookup, submission, handle, refused_id, replaced_ids
+                    lookup, submission, handle, refused_id, replaced_ids, is_probably_new=is_new
                 )
         finally:
             if lookup:

@@ -101,9 +101,11 @@ class Repeats:
         failure: Failure,
         refused_id: str | None,
         replaced_ids: tuple[str, ...],
+        *,
+        is_probably_new: bool,
     ) -> Vote | Failure:
         """Return the vote for the request that `submission` repeats, or the failure to report."""
-        is_shed = failure.code == failures.FLEET_BUSY.code and not refused_id
+        is_shed = failure.code == failures.FLEET_BUSY.code and (is_probably_new or not refused_id)
         if is_shed and self.lookup_budget.is_overloaded and not submission.is_retry:
             found = await lookup.resolve_overload(failure)
         else:
