@@ -34,7 +34,11 @@ def _compute_floor_gain_per_s(loop_lag_ratio: float, core_fraction: float) -> fl
         return -_FLOOR_DECAY_PER_S
     if loop_lag_ratio > _START_LAG_RATIO and core_fraction > _SATURATED_CORE_FRACTION:
         # At a longer lag, a keyed request's commit and votes outlast its forwarder's timeout.
-        return -parameters.LAG_GAIN_PER_S * math.log(loop_lag_ratio / _START_LAG_RATIO)
+        ratio, max_ratio = (
+            loop_lag_ratio / _START_LAG_RATIO,
+            _SATURATED_LAG_RATIO / _START_LAG_RATIO,
+        )
+        return -_FLOOR_DECAY_PER_S * math.log(ratio, max_ratio)
     is_idle = loop_lag_ratio < _IDLE_LAG_RATIO and core_fraction < _IDLE_CORE_FRACTION
     return _FLOOR_DECAY_PER_S if is_idle else _FLOOR_GROWTH_PER_S
 
