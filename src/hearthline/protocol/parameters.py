@@ -12,7 +12,7 @@ TARGET_BUSY_REPLY_S = 0.15
 
 # Cost of an offer, in units of one first token that misses the target.
 
-PREDICTION_ERROR = 0.055
+PREDICTION_ERROR = 0.08
 """Scale of the logistic error of a predicted engine time, as a fraction of that time."""
 INFLOW_WEIGHT = 0.5
 """Weight of new tokens x the GPU's cache inflow / the square of the mean prefill rate."""

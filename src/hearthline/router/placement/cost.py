@@ -164,10 +164,14 @@ class CostModel:
             step_s = (1 + state.decode_slowdown * used_slots) / state.decode_tokens_per_s
             cost -= math.expm1(-risk * self._duration_weight * step_s)
         if self.demand.is_interactive:
-            # The round trips are those of the reservation, the upload and the first token.
-            error_s = parameters.PREDICTION_ERROR * (engine_s + 3 * rtt_s)
-            cost += 1 / (1 + math.exp(min(slack_s / (error_s + 1e-6), _MAX_EXPONENT)))
+            cost += self.compute_miss_probability(rtt_s, granted_at, engine_s)
         return cost
+
+    def compute_miss_probability(self, rtt_s: float, granted_at: float, engine_s: float) -> float:
+        slack_s = self.target_at - granted_at - rtt_s - engine_s
+        # The round trips are those of the reservation, the upload and the first token.
+        error_s = parameters.PREDICTION_ERROR * (engine_s + 3 * rtt_s)
+        return 1 / (1 + math.exp(min(slack_s / (error_s + 1e-6), _MAX_EXPONENT)))
 
     def compute_reserve(self, gpu: Gpu) -> tuple[int, bool]:
         """Return the slots to leave free on `gpu`, and whether its prefill time is reserved."""

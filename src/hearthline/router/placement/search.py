@@ -201,11 +201,14 @@ class Search:
             for reservation in self._pending.values():
                 if reservation.cost + delay_cost < offer.cost:
                     return True
-        # Another sample is unlikely to halve the lowest estimate so far.
-        if offer.cost - parameters.MIN_ROUND_SAVING < self._lowest_cost / 2:
+        # Another sample is unlikely to halve the lowest estimate, or to beat that of a safe offer.
+        rtt_s, max_cost = offer.gpu.node.health.rtt_s, offer.cost - parameters.MIN_ROUND_SAVING
+        miss_probability = self._costs.compute_miss_probability(rtt_s, now, offer.first_token_s)
+        is_safe = miss_probability < parameters.MIN_ROUND_SAVING
+        if max_cost < self._lowest_cost / (1 if is_safe else 2):
             return False
         delay_cost = self._price_offer(offer, now + self._round_s) - offer.cost
-        max_cost = offer.cost - delay_cost - parameters.MIN_ROUND_SAVING
+        max_cost -= delay_cost
         if offer.pull and offer.pull.preempts_flex:
             max_cost -= parameters.PREEMPTION_WEIGHT  # Flex work must not delay interactive work.
         return self._start_round(max_cost, now) or self._wait_for_queued(max_cost, now)
