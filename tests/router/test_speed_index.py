@@ -14,7 +14,7 @@ def create_gpu(rate, **fields):
 
 
 def draw_rates(index, min_speed, max_count, seed=0):
-    gpus = index.iterate_gpus(min_speed, max_count, random.Random(seed))
+    gpus = index.iterate_gpus(min_speed, max_count, 1.0, random.Random(seed))
     return [gpu.state.prefill_tokens_per_s for gpu, _ in gpus]
 
 

@@ -24,11 +24,12 @@ class SpeedIndex:
         self.speeds = sorted(speeds.values())
 
     def iterate_gpus(
-        self, min_speed: float, max_count: int, rng: random.Random
+        self, min_speed: float, max_count: int, exponent: float, rng: random.Random
     ) -> Iterator[tuple[Gpu, float]]:
-        """Yield distinct random GPUs of at least `min_speed`, with their speeds.
+        """Yield random GPUs of at least `min_speed`, with their speeds.
 
-        The stride spreads every few consecutive GPUs over all speeds.
+        The stride spreads every few consecutive GPUs over all speeds. With an `exponent` of 1 they
+        are distinct. A lower one favours the faster GPUs, and a higher one the slower.
         """
         gpus, speeds = self._gpus, self.speeds
         start = bisect.bisect_left(speeds, min_speed)
@@ -38,7 +39,8 @@ class SpeedIndex:
             stride += 1
         for _ in range(min(count, max_count)):
             offset = (offset + stride) % count
-            yield gpus[start + offset], speeds[start + offset]
+            index = start + int(count * ((offset + 0.5) / count) ** exponent)
+            yield gpus[index], speeds[index]
 
 
 def _compute_speed(state: GpuState) -> float:

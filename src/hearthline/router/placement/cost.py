@@ -23,14 +23,14 @@ SPILL_RESERVE_FACTOR = 2
 
 _MAX_EXEMPT_TENANT_FRACTION = 0.25
 _MAX_EXEMPT_OCCUPANCY = 0.6
-_SINGLE_PROBE_FAILURE_PROBABILITY = 0.3
+_SINGLE_PROBE_FAILURE_PROBABILITY = 0.15
 """A first round asks only one GPU that is this safe. A request that it suits has time for more."""
 _ENERGY_DIFFICULTY = 0.25
 """The busy and efficient GPUs are a minority, which a larger sample must find."""
 _OTHER_PARTITION_COST = 0.1
 """The rank that a GPU of another router's partition loses in a full metro."""
-_PARTITION_REPORT_FACTOR = 4
-"""A report on a GPU of the router's own partition fades this much more slowly."""
+_PARTITION_REPORT_FACTOR = 3.5
+"""In the router's own partition, reports fade and reservations fail this many times less."""
 _FAILURE_COST = 0.1
 _SPEED_PRICE_EXPONENT = 0.6
 """In a full metro, a slot's price grows with this power of its GPU's prefill rate."""
@@ -234,7 +234,7 @@ class CostModel:
                 rank = cost * (1 + noise * rng.random()) + full_probability
                 rank += _FAILURE_COST * failure_probability
                 if gpu.is_in_partition:
-                    failure_probability /= 2
+                    failure_probability /= _PARTITION_REPORT_FACTOR
                 else:
                     rank += _OTHER_PARTITION_COST * self._occupancy
                 if gpu in rare_holders:
@@ -302,6 +302,6 @@ class CostModel:
         time_left_s = self.target_at - granted_at - health.rtt_s
         late_probability = 1.0
         if engine_s < time_left_s:
-            late_probability = (1 - weight / 2) * busy_probability * (engine_s / time_left_s) ** 3
+            late_probability = (1 - weight / 2) * busy_probability * (engine_s / time_left_s) ** 2
         slot_probability = min(1.0, used_slots / open_slots) ** max(2, open_slots)
         return cost, full_probability, max(slot_probability, full_probability, late_probability)

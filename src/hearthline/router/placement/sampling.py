@@ -12,9 +12,15 @@ from hearthline.router.fleet.prefixes import PrefixMatch
 from hearthline.router.placement.demand import Demand
 
 _SAMPLED_HOLDER_COUNT = 16
-_MIN_FAST_FRACTION = 1 / 8
+_MIN_FAST_FRACTION = 0.3
 """However long its prompt, a request may choose among this part of the GPUs."""
 _SCANS_PER_CANDIDATE = 4
+_SHORT_PROMPT_SKEW = -0.45
+"""In an idle metro, a short prompt draws GPUs about in proportion to their speeds."""
+_LONG_PROMPT_SKEW = 0.4
+"""The long prompts of a burst would all ask only the fastest GPUs, if each drew enough of them."""
+_EVEN_OCCUPANCY = 0.7
+"""From this occupancy on, every GPU that is fast enough is equally likely to be drawn."""
 _FULL_REPORT_LIFETIME_S = 0.7
 
 
@@ -42,7 +48,7 @@ class GpuSampler:
         reserve_fraction: float,
         slot_reserve_fraction: float,
     ) -> None:
-        """`extra_difficulty` enlarges the samples, at most twofold with a value of 1."""
+        """`extra_difficulty` enlarges the first sample, at most twofold with a value of 1."""
         self.cached_tokens: dict[Gpu, int] = {}
         """The cached tokens of each sampled GPU that holds a prefix."""
         self.rare_holders: Sequence[Gpu] = ()
@@ -114,8 +120,8 @@ class GpuSampler:
             gpus.refresh_statistics(now)
         speeds, time_left_s = gpus.speed_index.speeds, due_at - now - 2 * gpus.typical_rtt_s
         # Ranking is a search's main CPU cost, and most free GPUs suit a short prompt.
-        difficulty = min(1.0, (new_tokens / self.short_tokens) ** 2 + self._extra_difficulty)
-        count = round_number * int(parameters.PROBE_COUNT * (1 + difficulty))
+        difficulty = (new_tokens / self.short_tokens) ** 2 + self._extra_difficulty
+        count = int(parameters.PROBE_COUNT * min(2, round_number + difficulty))
         demand = self._demand
         if (
             round_number < parameters.ROUND_COUNT
@@ -123,7 +129,7 @@ class GpuSampler:
             and new_tokens < time_left_s * speeds[-1]
         ):
             drawn = self._scan_gpus(gpus, count, round_number, new_tokens, time_left_s, now, rng)
-            if len(drawn) == count:
+            if 2 * len(drawn) > count:
                 return drawn
         if required := demand.prompt.features.capabilities:
             kinds = self._pool.select_capable_kinds(required)
@@ -149,10 +155,14 @@ class GpuSampler:
         fast_speed = speeds[-max(count, int(_MIN_FAST_FRACTION * len(speeds)))]
         min_speed = min(new_tokens / time_left_s, fast_speed)
         partition_count = 3 * count // 4 if round_number == 1 else count // 4
+        is_long = min_speed > gpus.mean_prefill_rate
+        idle_skew = _LONG_PROMPT_SKEW if is_long else _SHORT_PROMPT_SKEW
+        exponent = 1 + idle_skew * max(0.0, 1 - (gpus.occupancy / _EVEN_OCCUPANCY) ** 2)
         free: dict[Gpu, None] = {}
         busy: dict[Gpu, None] = {}
         for index, limit in (gpus.partition_index, partition_count), (gpus.speed_index, count):
-            for gpu, speed in index.iterate_gpus(min_speed, _SCANS_PER_CANDIDATE * limit, rng):
+            scan_count = _SCANS_PER_CANDIDATE * limit
+            for gpu, speed in index.iterate_gpus(min_speed, scan_count, exponent, rng):
                 if self._appears_busy(gpu, new_tokens / speed, time_left_s, now):
                     busy[gpu] = None
                 elif demand.is_eligible(gpu, pool, context_tokens):
@@ -174,7 +184,7 @@ class GpuSampler:
         return (
             (is_full and age_s < _FULL_REPORT_LIFETIME_S)
             or now < gpu.reserved_until
-            or state.backlog_ms / 1000 - age_s + prefill_s > time_left_s
+            or state.backlog_ms / 1000 - age_s > max(0.0, time_left_s - prefill_s)
             or (rank < self._reserve_fraction and prefill_s > parameters.RESERVED_BACKLOG_S)
         )
 
