@@ -14,6 +14,7 @@ from hearthline.router.placement.demand import Demand
 _SAMPLED_HOLDER_COUNT = 16
 _MIN_FAST_FRACTION = 0.3
 """However long its prompt, a request may choose among this part of the GPUs."""
+_MIN_CANDIDATE_COUNT = 4
 _SCANS_PER_CANDIDATE = 4
 _SHORT_PROMPT_SKEW = -0.45
 """In an idle metro, a short prompt draws GPUs about in proportion to their speeds."""
@@ -48,7 +49,7 @@ class GpuSampler:
         reserve_fraction: float,
         slot_reserve_fraction: float,
     ) -> None:
-        """`extra_difficulty` enlarges the first sample, at most twofold with a value of 1."""
+        """`extra_difficulty` enlarges the first sample, to its limit with a value of 1."""
         self.cached_tokens: dict[Gpu, int] = {}
         """The cached tokens of each sampled GPU that holds a prefix."""
         self.rare_holders: Sequence[Gpu] = ()
@@ -121,7 +122,8 @@ class GpuSampler:
         speeds, time_left_s = gpus.speed_index.speeds, due_at - now - 2 * gpus.typical_rtt_s
         # Ranking is a search's main CPU cost, and most free GPUs suit a short prompt.
         difficulty = (new_tokens / self.short_tokens) ** 2 + self._extra_difficulty
-        count = int(parameters.PROBE_COUNT * min(2, round_number + difficulty))
+        difficulty += round_number - 1 + gpus.occupancy**2 / 3
+        count = int(min(_MIN_CANDIDATE_COUNT * (1 + 3 * difficulty), parameters.SAMPLE_SIZE / 2))
         demand = self._demand
         if (
             round_number < parameters.ROUND_COUNT
