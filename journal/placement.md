@@ -1,6 +1,6 @@
 # Placement
 
-This is the placement of releases up to 0.6.0. [one-cost.md](one-cost.md) has its successor.
+This is the placement of releases up to 0.6.0. [one-cost.md](one-cost.md) has its successor, and [home-partitions.md](home-partitions.md) the changes near capacity.
 
 ## Problem
 
@@ -250,13 +250,13 @@ later changes that fixed this.
 
 ## The exact rules
 
-1. **Sample** 8 to 32 GPUs (more for long prompts or high load) in proportion to their prefill rates, and add up to 16 that hold the prompt's longest prefix, and 16 that hold a shorter one.
-2. **Rank** them by estimated cost, with noise so that routers do not agree. A report fades into its GPU's mean load within a second.
+1. **Sample** 4 to 16 GPUs (more for long prompts or high load) that are fast enough and appear free, at first three quarters of them from the router's partition. The third round, and a prompt that no GPU can start within 800 ms, draw 32 in proportion to their prefill rates. Add up to 16 that hold the prompt's longest prefix, and 16 that hold a shorter one.
+2. **Rank** them by estimated cost, with noise so that routers do not agree. A report fades into its GPU's mean load within a second, or 3.5 times more slowly in the router's partition.
 3. **Reserve** on the best 1 to 8, until a good offer is likely.
 4. A node **pulls** if it has a slot and power, and its scheduler can meet the deadline. If only other holds prevent 800 ms, it waits for them.
 5. **Grant** the cheapest pull, once no pending reply or further round is worth its delay.
 
-Later rounds include the neighbouring metros. After three rounds without a pull, or one for a tenant that is already being refused, the reply is 429.
+Later rounds include the neighbouring metros. After three rounds without a pull, or one for a tenant that is already being refused, the reply is 429. That tenant gets another round if it has sent under four reservations and 150 ms allow it.
 Unanswered reservations, and declines of GPUs with room, extend a search up to 750 ms.
 
 The last rule makes the first answer to a long document slower. In return, slower GPUs' caches hold conversations too, so
@@ -293,6 +293,7 @@ After 5 s of silence, or 9 s on an idle link, the link is closed. Its attempts m
 A tenant's share counts the slots and prefill time that it uses, not its requests. A request that waits to move counts as a slot, unless the only slots left have too small a context for it. A request on a silent home does not count. A metro's routers exchange these counts five times a second.
 
 - 88% of the slots (94% on 400 homes) are divided by weighted max-min fairness, or up to 15% fewer while searches fail. A tenant at its share is refused at once, unless a neighbour has room.
+- A metro of over 700 slots lends up to 60% of the rest, and the reserves below, while under a tenth of its requests are refused and its load rises by under 4% of the slots in a second.
 - A tenant that is seldom refused may exceed its share by up to 3.5 times the square root of its slots, so random variation costs it nothing.
 - The fuller the remaining slots are, the smaller a tenant must be to get one. While a large metro's load rises quickly, that begins earlier.
 - A running stream cannot give its slot back, so large tenants leave **reserves** for the others: up to 11% of every GPU's slots (5% on 400 homes), and a short prefill queue on up to 15% of the GPUs.

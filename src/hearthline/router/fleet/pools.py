@@ -39,6 +39,7 @@ class GpuSet:
         self.occupancy = 0.0
         self.occupancy_rise = 0.0
         """By how much `occupancy` exceeds that of the GPUs' moving averages, or 0."""
+        self.has_flex_work = False
         self.mean_prefill_rate = 1.0
         self.typical_output_rate = 1.0
         """Output tokens per second of a GPU whose slots are all in use."""
@@ -85,6 +86,7 @@ class GpuSet:
         self.occupancy = sum([state.used_slots for state in states]) / self.slot_count
         mean_occupancy = sum([state.mean_used_slots for state in states]) / self.slot_count
         self.occupancy_rise = max(0.0, self.occupancy - mean_occupancy)
+        self.has_flex_work = any(state.flex_slots for state in states)
         self.speed_index = SpeedIndex(gpus, best_rate)
         self.partition_index = SpeedIndex([gpu for gpu in gpus if gpu.is_in_partition], best_rate)
 

@@ -25,7 +25,7 @@ _MAX_EXEMPT_TENANT_FRACTION = 0.25
 _MAX_EXEMPT_OCCUPANCY = 0.6
 _SINGLE_PROBE_FAILURE_PROBABILITY = 0.15
 """A first round asks only one GPU that is this safe. A request that it suits has time for more."""
-_ENERGY_DIFFICULTY = 0.25
+_ENERGY_DIFFICULTY = 0.5
 """The busy and efficient GPUs are a minority, which a larger sample must find."""
 _OTHER_PARTITION_COST = 0.1
 """The rank that a GPU of another router's partition loses in a full metro."""

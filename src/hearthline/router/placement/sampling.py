@@ -116,13 +116,13 @@ class GpuSampler:
         now: float,
         rng: random.Random,
     ) -> Sequence[Gpu]:
-        """Draw GPUs that appear able to meet `due_at`. The last round draws from all others too."""
+        """Draw GPUs that appear able to meet `due_at`. The last round draws from all GPUs."""
         if now >= gpus.refresh_at:
             gpus.refresh_statistics(now)
         speeds, time_left_s = gpus.speed_index.speeds, due_at - now - 2 * gpus.typical_rtt_s
         # Ranking is a search's main CPU cost, and most free GPUs suit a short prompt.
         difficulty = (new_tokens / self.short_tokens) ** 2 + self._extra_difficulty
-        difficulty += round_number - 1 + gpus.occupancy**2 / 3
+        difficulty += round_number - 1 + (gpus.occupancy**2 + gpus.has_flex_work) / 3
         count = int(min(_MIN_CANDIDATE_COUNT * (1 + 3 * difficulty), parameters.SAMPLE_SIZE / 2))
         demand = self._demand
         if (
