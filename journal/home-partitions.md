@@ -61,5 +61,3 @@ The lending ends in a flood. Beside 100 long answers a second on 400 homes, a li
 - **A prefill price that grows with the square of the speed,** to keep the fastest RTX 4090s for long prompts: 99.18% against 99.73%.
 - **A target at the node that is 60 ms later,** so that a marginal prompt is not overtaken: a tie.
 - **Fewer reservations still** (a failure probability of 6%): 1.44 instead of 1.61, and 0.1 points less on both seeds.
-
-RESULTS

@@ -17,4 +17,4 @@ It was seen on engines whose prefill slows less with depth than that prior. In a
 
 **Test:** `tests/node/test_learning.py::test_turns_of_a_long_conversation_keep_the_estimate_of_a_whole_prompt` is an expected failure.
 
-**Failed attempts:** None.
+**Failed attempts:** Other priors, in the model alone: three times the deviation of the deep positions, half of their cost, a quarter of the overhead's deviation, and their combinations. The smaller overhead helped most: on an engine of the configured speed, the estimate of 12,000 tokens rose from 49% to 92% of the truth. On an engine of half that speed, every variant stayed at 49 to 60%. Turns of one size cannot separate the overhead from the rate.
