@@ -105,10 +105,12 @@ class Exchange:
     abort = close
 
     def is_closing(self):
-        return True  # The connection then never resumes a read, which nothing has paused.
+        return False
 
     def pause_reading(self):
         """The whole request arrives in one read."""
+
+    resume_reading = pause_reading
 
     def on_header(self, name, value):
         self._reply.headers[name.decode().lower()] = value.decode()
