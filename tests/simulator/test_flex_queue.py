@@ -12,6 +12,7 @@ from hearthline.protocol.events import MAX_OUTPUT_BYTES
 from hearthline.router.placement.prompts import build_prompt
 from hearthline.router.policy import build_policy
 from hearthline.testbed.fake_engine.config import MODEL
+from hearthline.testbed.scenario import GpuClass, Metro
 from hearthline.testbed.simulator import cluster as cluster_module
 from tests.support.background_requests import (
     create_uniform_metro,
@@ -194,3 +195,29 @@ def test_admitted_answers_fit_in_1_gib():
 
     cluster.scheduler.run(start_answers())
     assert len(read_records(cluster)) * MAX_OUTPUT_BYTES < 1 << 30
+
+
+@pytest.mark.parametrize(("prompt_tokens", "expected_class"), [(5000, "fast"), (300, "medium")])
+def test_only_a_long_prompt_interrupts_flex_work_for_a_faster_gpu(prompt_tokens, expected_class):
+    """K1073. The medium GPU would probably, but not safely, start the long prompt in time."""
+    rates = {"fast": 14_000, "medium": 8500, "slow": 500, "slower": 400}
+    classes = tuple(GpuClass(name, 0.25, 8, rate, 30, 0.0, 50, 25) for name, rate in rates.items())
+    cluster = create_cluster(metros=(Metro(METRO, nodes=4, routers=1),), gpu_classes=classes)
+    node_ids = {home.gpus[0].name: node_id for node_id, home in cluster.plan.homes.items()}
+
+    async def submit_requests():
+        await cluster.wait_until_ready()
+        for name in "medium", "slow", "slower":
+            await cluster.set_budget(node_ids[name], 0)
+        await asyncio.sleep(3)
+        await submit_background(cluster, ROUTER_ID, 600, is_flex=True)
+        await asyncio.sleep(1)
+        for name in "medium", "slow", "slower":
+            await cluster.set_budget(node_ids[name], 10_000)
+        await asyncio.sleep(10)
+        await submit_background(cluster, ROUTER_ID, 1, prompt_tokens, label="chat")
+        await asyncio.sleep(3)
+
+    cluster.scheduler.run(submit_requests())
+    (run,) = [each for each in list_runs(cluster) if each.label == "chat"]
+    assert run.node_id == node_ids[expected_class]

@@ -62,6 +62,7 @@ class CostModel:
         "demand",
         "lag_s",
         "pool",
+        "preemption_weight",
         "target_at",
     )
 
@@ -116,6 +117,9 @@ class CostModel:
         self._asked_gpus: set[Gpu] = set()
         self._inflow_weight = parameters.INFLOW_WEIGHT / pool.reference.mean_prefill_rate**2
         self._short_tokens = self._sampler.short_tokens
+        prefill_share = min(1.0, demand.prompt.token_count / self._short_tokens)
+        self.preemption_weight = parameters.PREEMPTION_WEIGHT * (1 - prefill_share**2)
+        """A long prompt needs one of the few fastest GPUs, whether or not that has flex work."""
         output_tokens = pool.estimate_output_tokens(demand.prompt.token_count)
         self._output_tokens, self._energy_weight = output_tokens, energy_weight
         self._duration_weight = parameters.DURATION_WEIGHT * output_tokens
@@ -227,7 +231,7 @@ class CostModel:
         sample = self._sampler.sample_gpus(round_number, due_at, now, rng)
         rare_holders = self._sampler.rare_holders
         if round_number == 1 and (flex_gpus := [gpu for gpu in sample if gpu.state.flex_slots]):
-            self._flex_weight = 2 * parameters.PREEMPTION_WEIGHT * len(flex_gpus) / len(sample)
+            self._flex_weight = 2 * self.preemption_weight * len(flex_gpus) / len(sample)
         for gpu in sample:
             if gpu not in excluded and (estimate := self._estimate_offer(gpu, now)):
                 cost, full_probability, failure_probability = estimate
@@ -295,7 +299,7 @@ class CostModel:
         new_tokens = prompt_tokens - cached_tokens
         cost = self.compute_cost(gpu, granted_at, engine_s, new_tokens, used_slots)
         if preempts_flex:
-            cost += parameters.PREEMPTION_WEIGHT
+            cost += self.preemption_weight
         # The longer its own prefill, the less of another's a request can wait for.
         utilization = state.inflow_tokens_per_s / state.prefill_tokens_per_s
         busy_probability = min(1.0, 2 * (utilization + parameters.MIN_INFLOW_FRACTION))

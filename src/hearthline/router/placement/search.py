@@ -210,7 +210,7 @@ class Search:
         delay_cost = self._price_offer(offer, now + self._round_s) - offer.cost
         max_cost -= delay_cost
         if offer.pull and offer.pull.preempts_flex:
-            max_cost -= parameters.PREEMPTION_WEIGHT  # Flex work must not delay interactive work.
+            max_cost -= self._costs.preemption_weight  # Flex work must not delay interactive work.
         return self._start_round(max_cost, now) or self._wait_for_queued(max_cost, now)
 
     def _wait_for_queued(self, max_cost: float, now: float) -> bool:
@@ -344,7 +344,7 @@ class Search:
             return math.inf
         state = pull.states[gpu.index]
         new_tokens = max(0, demand.prompt.token_count - pull.cached_tokens)
-        return pull.preempts_flex * parameters.PREEMPTION_WEIGHT + self._costs.compute_cost(
+        return pull.preempts_flex * self._costs.preemption_weight + self._costs.compute_cost(
             gpu, granted_at, offer.first_token_s, new_tokens, state.used_slots
         )
 
