@@ -51,7 +51,9 @@ def isolate_cores(cluster: Cluster, load_worker_pids: Iterable[int]) -> CoreGrou
     router_core_count = (
         len(routers) if has_exclusive_cores else int(len(cores) * _SHARED_ROUTER_CORE_SHARE)
     )
-    groups = _divide_cores(cores, router_core_count, cluster.settings.homes_per_process > 1)
+    settings = cluster.settings
+    home_share = _PACKED_HOME_CORE_SHARE if settings.homes_per_process > 1 else _HOME_CORE_SHARE
+    groups = _divide_cores(cores, router_core_count, settings.home_core_share or home_share)
     router_ids = [router.router_id for router in routers]
     router_cores: dict[str, Sequence[int]] = {}
     if cluster.settings.uses_proxies:  # A peer's proxy may use several threads.
@@ -71,10 +73,9 @@ def isolate_cores(cluster: Cluster, load_worker_pids: Iterable[int]) -> CoreGrou
 
 
 def _divide_cores(
-    cores: list[int], router_core_count: int, is_packed: bool
+    cores: list[int], router_core_count: int, home_share: float
 ) -> dict[str, list[int]]:
     router_index = len(cores) - router_core_count
-    home_share = _PACKED_HOME_CORE_SHARE if is_packed else _HOME_CORE_SHARE
     other_index = min(int(router_index * home_share), router_index - _MIN_OTHER_CORE_COUNT)
     return {
         "homes": cores[:other_index],

@@ -24,6 +24,8 @@ class ClusterSettings:
     shared process cannot be signalled for one home, so those homes have no watchdog. See
     journal/testbed-launcher.md.
     """
+    home_core_share: float | None = None
+    """The homes' share of a benchmark's cores, without the routers'. None suits plain chat."""
     adjust_config: Callable[[str, Any], Any] = lambda member_id, config: config
     """Receives a member's ID and each of its configurations, and returns the one to use."""
     tenant_weights: Mapping[int, float] = field(default_factory=dict)
