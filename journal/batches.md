@@ -85,3 +85,18 @@ A byte order mark, CRLF and empty lines in an input file have no effect. [Lanes]
 | Three metros with those kills: `scenarios/batches-metros.toml`, 90 s | 86% | 99.59% |
 
 A router peaks at about 180 MiB with 100,000 or a million queued lines. Each unfinished batch adds about 0.7 MiB.
+
+## The queue in the journal
+
+The window is for one feeder, and a tenant's batches are spread over all routers. So six routers could queue nine lines for each slot, and each prompt stayed in the journal through a compaction or two.
+A line now waits at the router that will own it, before its first commit, while that router has its part of 0.5 queued lines for each slot. After 15 s it starts anyway, so that its deadline can move it to another metro.
+
+| Option | Why not |
+|---|---|
+| Divide the window by the number of feeders | A feeder whose batch cannot run would still take its part |
+| Size the window from the completed lines' waits | With long answers it would take minutes to grow when GPUs become free |
+| Tell the feeder when a line starts | One more message for each line, which a router of release 0.9.0 does not send |
+
+Lines for another metro do not wait, so each feeder still queues its whole window there. The gain was not timed alone. With it, a soak's journal at half size had 100 to 165 MB after 90 s, and its routers 140 to 250 MB.
+
+Not built: a window that shrinks while chat is late. With one of three routers down, the others were at 0.9 of a core, and chat was as clean as before.

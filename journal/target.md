@@ -65,6 +65,20 @@ That code removed stored turns' copies early above 200 MB, which commit ce2eacb6
 
 The harness's ticker saw no stall above 0.25 s, and about 3 of the 12 cores were idle. Its small writes do not notice a compaction, so a run without stalls can still be bound by the disk.
 
+### After the speed work
+
+`scenarios/soak-short.toml` has the same load and faults in nine minutes. **Neither it nor the hour has run on this code, so the goal is not shown.** These runs are of shorter copies at half size, on 16 cores and the shared disk, which was busy for a third of the time.
+
+| Run, once each | Clean | The unclean streams |
+|---|---|---|
+| 210 s with a leader's kill, a site's kill and a replica's restart, before [the change for long prompts](flex.md#long-prompts-beside-a-batch) | 98.2% of 27,074 | With the warm-up: 240 long prompts that were late, 170 cut with the site, 94 that waited for commits or got 503 ([K1976](bugs/K1976.md)), and 35 others |
+| 85 s without a fault, with that change | 99.72% of 10,348 | 25 long prompts, and 4 other searches |
+
+The faults of the first run cost 0.00, 1.16 and 0.49 s of traffic. A site's kill takes its standby too, so stock SDKs lose their streams.
+
+Two runs measured the harness instead. At a quarter of the size on eight cores, the routers waited for a core for 40% of the time, and 95.6% were clean. With four cores for the replicas and the link emulator, commits took 150 ms at the median.
+A third stopped a replica while another was still returning, which takes 11 to 55 s here. That showed [K1975](bugs/K1975.md).
+
 ### What failed on the way
 
 | Attempt | Result |

@@ -1,8 +1,8 @@
 # K1073: A large batch makes chat late, and more so on a busy disk
 
-**Issue:** While a large batch ran at the peak load, 1.4% of chat streams were late, and 3% with all replicas on one disk, against 0.15% without it. Commits then stalled for up to 4 s
+**Issue:** While a large batch runs at the peak load, about 0.3% of chat streams are late, against 0.15% without it. On crowded cores a compaction can delay commits by 0.4 s
 
-**Workaround:** Give each replica a fast disk of its own, and submit large batches outside the peak
+**Workaround:** Give each replica cores and a fast disk of its own
 
 **Status:** open
 
@@ -10,12 +10,11 @@
 
 **Found by:** `scripts/soak scenarios/soak.toml --scale 0.5`
 
-**Symptom:** [target.md](../target.md#why-it-misses) has the figures. Every 30 s, commits took 0.3 to 1.5 s. While a returning replica copied the database, the journal was unavailable for 4 s.
-One keyed stream, which arrived 10 s after a replica's restart, got its slot after 1.15 s and its 200 after 2.2 s. That violates P4, and was not traced.
+**Symptom:** In release 0.9.0, 1.4% of the streams were late on a tmpfs and 3% on one disk, and every 30 s commits took 0.3 to 1.5 s. One run of 85 s with the changes below had 0.28%. The hour has not been repeated.
 
-**Cause:** The batch's 230 lines a second pass through the journal beside 150 streams. Each compaction then rewrites about 135 MB of scattered pages in each replica, and etcd applies no write during those commits of its database.
-Three replicas saturated one disk at 38,000 writes a second. The point that remains on a tmpfs was not traced: the suspects are the preemption of lines, and busier routers.
+**Cause:** Three causes are removed: [long batches of a compaction](../compaction.md#stalls-under-a-large-batch), [a queue of lines for each feeder](../batches.md#the-queue-in-the-journal), and [the price of interrupting a line](../flex.md#long-prompts-beside-a-batch), which kept long prompts from the fastest GPUs.
+The first phase of a compaction remains, and long prompts still share the fastest GPUs with more chat than without a batch.
 
-**Test:** None. The simulator has neither disks nor CPU time.
+**Test:** `test_several_feeders_queue_under_one_line_for_each_slot_in_the_journal` and `test_only_a_long_prompt_interrupts_flex_work_for_a_faster_gpu` cover the last two changes. No test shows the remainder.
 
-**Failed attempts:** None. The feeder could shrink its window while commits are slow, or while chat is late.
+**Failed attempts:** Batches of 4,000 keys, etcd's `array` free list, and a price on fast GPUs for short prompts. The entries above have the figures.
