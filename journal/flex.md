@@ -64,11 +64,11 @@ in background mode with a router killed. All 1,060 and 1,288 of 1,289 chat strea
 With the journal's stalls removed, 0.7% of a soak's streams were still late, nearly all with about 4,100 tokens. Such a prompt needs 0.45 s on an RTX 5090 and 0.65 s on a 4090, and 55% of them took a 4090.
 A GPU with flex work cost up to 0.75 more, in a unit of one late first token, so the search preferred a free GPU with a real risk of being late. Both terms now fall with the square of the prompt's size, to 0 at what a mean GPU computes in 800 ms.
 
-The simulated runs have 100 homes, lines of 1,000 tokens and two seeds, with about 4,400 streams each. The real ones are single runs of the soak at half size on 16 cores. Their first row is the steady part of a run with faults.
+The simulated runs have 100 homes, lines of 1,000 tokens and two seeds, with about 4,400 streams each. The real ones are single runs of the soak at half size on 16 cores. Their first row is from earlier runs, with faults or slower routers, so its rate of lines is no comparison.
 
 | Option | Simulated: clean | First token p99, ms | Flex: GPU time | Real: clean | Lines a second |
 |---|---|---|---|---|---|
-| Before | 99.70, 99.59% | 740, 751 | 57.9, 57.5% | About 99.3% | About 245 |
+| Before | 99.70, 99.59% | 740, 751 | 57.9, 57.5% | About 99.3% | 225 to 240 |
 | No cost for letting GPUs drain | 99.66, 99.89% | 755, 738 | 47.2, 49.9% | | |
 | **Long prompts pay nothing** | 99.70, 99.89% | 730, 727 | 57.2, 60.7% | 99.72% | 284 |
 | And short prompts pay for a fast GPU | 99.59, 99.77% | 747, 753 | 48.1, 47.6% | 99.19% | 281 |
