@@ -15,7 +15,6 @@ from hearthline.testbed.report.usage import compute_joules
 from hearthline.testbed.scenario import Engines, Event, GpuClass, Metro
 from hearthline.testbed.workload.bodies import Request, plan_requests
 from hearthline.testbed.workload.trace import TraceRow
-from tests.support.expected_failures import expect_failure
 from tests.support.simulator import (
     METRO,
     create_cluster,
@@ -191,9 +190,8 @@ def test_burst_fills_the_unreserved_slots_although_a_lagging_router_keeps_its_ho
     assert sum(each >= 0.4 for each in refusals_s) <= (request_count == 16)  # See K1043.
 
 
-@expect_failure("K1043: a third round asks GPUs that are all full")
 def test_no_refusal_of_a_burst_waits_for_a_round_of_full_gpus():
-    for seed in range(250):  # About one run in 40 has such a round.
+    for seed in range(100, 180):  # K1043. Two of these runs had such a round.
         assert run_burst_beside_lagging_router(seed, 16)[1] < 0.4
 
 

@@ -203,6 +203,14 @@ class CostModel:
         )
         return not state.used_slots or (is_half_free and not state.backlog_ms)
 
+    def is_every_gpu_full(self, since: float) -> bool:
+        """Return whether each GPU has reported since then that its granted work leaves no slot."""
+        return not self.pool.neighbours.slot_count and all(
+            gpu.state_at >= since
+            and gpu.state.used_slots + self.compute_reserve(gpu)[0] >= gpu.state.allowed_slots
+            for gpu in self.pool.local.slots_by_gpu
+        )
+
     def rate_decline(self, gpu: Gpu, now: float) -> int:
         """Return 1 if the granted work of `gpu` cannot explain a decline, and -1 if it shows load.
 

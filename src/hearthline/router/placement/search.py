@@ -241,6 +241,8 @@ class Search:
         may_repeat = contention > 0 or self._reservation_count < parameters.PROBE_COUNT // 2
         may_repeat &= now + self._round_s < self._busy_at
         is_final = self._round_size and self._demand.is_tenant_overloaded and not may_repeat
+        if self._round_count > 1 and not (is_final or self._queue_s):
+            is_final = self._costs.is_every_gpu_full(self._started_at)
         if not is_final and self._start_round(math.inf, now):
             return True
         # Busy means load, so a refusal needs the answers of most nodes, and the end of their holds.
