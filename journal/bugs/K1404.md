@@ -14,4 +14,4 @@ Retries and their delays were judged for each tenant alone, and a small tenant i
 **Fix:** Beyond 20 bodies a second, those refusals and `not_ready` are decided from the headers, with a delay that grows. A body that is parsed for a refusal counts toward the rate that keeps shedding on.
 `Shedding` follows the refusals of all tenants, and refuses the retries that would displace first attempts. [overload.md](../overload.md#states-that-sustained-themselves) has the measurements.
 
-**Test:** `tests/router/test_work_limiter.py::test_saturated_router_keeps_shedding_while_it_admits_nothing`
+**Test:** `tests/simulator/test_saturation.py::test_saturated_router_recovers_from_a_pause`, and `tests/router/test_work_limiter.py::test_saturated_router_keeps_shedding_while_it_admits_nothing`

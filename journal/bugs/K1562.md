@@ -1,15 +1,17 @@
 # K1562: Late refusals and late starts in published runs
 
-**Status:** open
+**Status:** partly fixed
 
 **Rank:** 3
 
-**Issue:** Under a whole metro's load, a few refusals and first tokens come later than P4 allows
+**Issue:** In one run of `assistants`, 12 refusals with 503 came later than P4 allows
 
 **Found by:** a model-run review of the records of 0.9.0
 
-**Cause:** Not traced. The run `assistants` had 12 late 503s, and `spike` had 19 late starts.
+**Cause:** The 503s are not traced. The 19 late starts of the run `spike` match [K1900](K1900.md), and came from starved agents ([K1060](K1060.md)).
 
-**Test:** None. It has shown only under a whole metro's load.
+**Fix:** Those two. The spike's later runs on 32 cores had [no late start](../overload.md#results).
+
+**Test:** None for the 503s, which have shown only under a whole metro's load.
 
 **Failed attempts:** None.

@@ -1,6 +1,6 @@
 # K58: An accepted request starts late on a lossy link
 
-**Issue:** An accepted request can start late: behind a stalled home, on a lossy link, or in an overload
+**Issue:** An accepted request can start late: behind a stalled home, or on a lossy link
 
 **Workaround:** Keep a first-token timeout
 

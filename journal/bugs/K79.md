@@ -18,4 +18,4 @@
 
 **Cost:** None.
 
-**Failed attempts:** No speed work was tried.
+**Failed attempts:** See [K59](K59.md).

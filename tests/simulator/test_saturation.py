@@ -23,6 +23,7 @@ from hearthline.testbed.scenario import (
 from hearthline.testbed.simulator.cluster import SimulatedCluster
 from hearthline.testbed.simulator.configs import SimulationSettings
 from hearthline.testbed.simulator.runner import simulate_scenario
+from tests.support.expected_failures import expect_failure
 from tests.support.simulation.forwarding import set_weights
 from tests.support.simulator import METRO, create_cluster, create_request, run_requests
 
@@ -153,11 +154,12 @@ def test_agent_that_reads_late_starts_no_attempt_late(rtt_ms, pause_s):
     assert get_status(run.history.requests[0]) == "completed"
 
 
-def test_saturated_owners_refuse_keyed_calls_before_their_entry_gives_up():
-    """K1083. Each owner could serve about 45 requests a second, and gets 80."""
+@pytest.fixture(scope="module")
+def keyed_seconds():
+    """Each owner could serve about 45 requests a second, and gets 80."""
     requests = create_spike(160, 8, max_retries=0, output_tokens=100)
     owners = (Metro(name, nodes=8, routers=1, backbone_rtt_ms=80) for name in ("east", "west"))
-    seconds = replay_requests(
+    return replay_requests(
         [replace(each, idempotency_key=each.label) for each in requests],
         SimulationSettings(router_cpu_speed=0.15),
         lambda _: asyncio.sleep(3),
@@ -165,6 +167,15 @@ def test_saturated_owners_refuse_keyed_calls_before_their_entry_gives_up():
         metros=(Metro(METRO, nodes=0, routers=3), *owners),
         forwarding=True,
     )
-    codes = [record.calls[0].error_code for records in seconds[2:8] for record in records]
+
+
+def test_saturated_owners_refuse_keyed_calls_before_their_entry_gives_up(keyed_seconds):
+    codes = [record.calls[0].error_code for records in keyed_seconds[2:8] for record in records]
     assert codes.count("metro_unavailable") <= 0.01 * codes.count(None)
-    assert compute_goodput_per_s(seconds[2:8]) >= 50
+    assert compute_goodput_per_s(keyed_seconds[2:8]) >= 50
+
+
+@expect_failure("K1083: the limit follows the lag, which follows the admissions")
+def test_no_entry_gives_up_a_keyed_call_as_an_overload_begins(keyed_seconds):
+    codes = [record.calls[0].error_code for records in keyed_seconds[:2] for record in records]
+    assert "metro_unavailable" not in codes
