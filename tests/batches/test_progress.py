@@ -105,7 +105,7 @@ def test_several_feeders_queue_under_one_line_for_each_slot_in_the_journal():
 
     async def run_steps():
         for _ in range(6):
-            await create_batch(fleet, build_input(300))
+            await create_batch(fleet, encode_lines(build_line(i, 300) for i in range(100)))
         routers = [each.router for each in fleet.cluster.routers.values()]
         slot_count, queued_counts = max(each.fleet.count_slots(MODEL) for each in routers), []
         for _ in range(20):
