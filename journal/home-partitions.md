@@ -61,3 +61,40 @@ The lending ends in a flood. Beside 100 long answers a second on 400 homes, a li
 - **A prefill price that grows with the square of the speed,** to keep the fastest RTX 4090s for long prompts: 99.18% against 99.73%.
 - **A target at the node that is 60 ms later,** so that a marginal prompt is not overtaken: a tie.
 - **Fewer reservations still** (a failure probability of 6%): 1.44 instead of 1.61, and 0.1 points less on both seeds.
+
+## Result
+
+**The goal of 99.5% at 1.9x is missed.** On real processes, with the seed above, 99.11% of all streams started within 800 ms instead of 97.10%, and 469 were refused instead of 1,616.
+Those figures include the warm-up, and do not count cut streams. That one run had the first version and other changes of the same day, and was stopped before its final fetches and its checks.
+
+| Seeds 51, 52 and 53, not used for tuning, after the reclaim | Before | After |
+|---|---|---|
+| Clean | 99.06, 96.43, 95.53% | 99.73, 98.11, 96.71% |
+| Late; refused | 119, 199, 210; 0, 247, 356 | 34, 101, 136; 0, 134, 282 |
+| Reservations for a search | 7.9, 8.5, 8.5 | 1.5, 2.1, 2.3 |
+| Cost estimates for a search | 36, 38, 37 | 11, 14, 15 |
+
+Other workloads, in the full simulator with one seed each. Assistants and agents are from the version before the correction for bursts.
+
+| Before; after | Clean | Reservations | Note |
+|---|---|---|---|
+| `realistic.toml` at 1x, 100 homes | 99.87; 99.88% | 2.0; 1.2 | 361; 371 J for a request |
+| Assistants, 100 homes | 99.52; 99.63% | 3.0; 1.6 | |
+| Agents, 100 homes | 99.13; 99.24% | 1.6; 1.1 | |
+| Conversations, 100 homes | 65.95; 66.24% | 4.6; 3.7 | Long follow-ups 72.5; 73.8% |
+| `gray-links.toml`, 60 homes | 93.63; 93.54% | | |
+
+`scripts/core-benchmark` at 114 requests/s, half of them keyed, has one router and a nearly idle fleet, where searches were already small. Side by side, a request took 5.13, 5.29 and 5.28 ms against 5.20, 5.46 and 5.46.
+The router's CPU time in a full metro was not measured for this change alone.
+
+## What stands in the way
+
+| Gap | What blocks it | The measurement |
+|---|---|---|
+| Refusals | The GPUs. On about half of the seeds, 1.9x is at their limit after the reclaim | Without any fairness, seed 2 used 90 to 96% of each class's slots and was 99.0% clean |
+| Late long prompts | The RTX 5090s prefill 63 to 78% of the time, so 27 to 39% of the long prompts need an RTX 4090. Its prefill varies by more than their slack | On seed 1, most late streams had a search of under 65 ms, and missed by under 30 ms |
+| Cut and infeasible streams | The scenario | 0.17 of the 0.5 points |
+| A long prompt's wait behind an entry | The reservation's round trip. The search is now nearly always one round, but waits for fewer homes' quickest reply | At 1x with a hop of 45 ms and 20 ms of delay, its prompt reached the node after 124 ms instead of 115. 34 were late instead of 44, and 99.31% of all streams were clean instead of 99.13% |
+
+Two options were not built. A grant that directly follows its reservation would save a round trip, but a silent home could then be running a request that the router places again.
+Gray homes hold 2% of the capacity and could start short prompts in time, but by arithmetic 12% of those would meet a lost packet. That pays only while the metro refuses work.
