@@ -26,18 +26,28 @@ Admission knows neither an answer's length nor whether its client will stay. Eve
 | A fetch reserves when it is delivered | Not built. At the limit it must be refused until the month ends, which outlasts the retention. That breaks P2: a fetch works for the retention |
 | Billing no more than the limit | Not built. Late fetches would be free without a bound, and their homes unpaid |
 | Ending a stream with `finish_reason: "length"` | Not built. A client would take a cut answer for a whole one |
-| **The owner decides before the outcome's commit** | 90 to 110% of the limit for a burst that would cost 400%, and no refusal or stop at 87% |
+| Stopping requests once the reservations reach the limit | A router's restart stopped 26 of 30 requests, with 15% of the limit billed ([K1990](bugs/K1990.md)) |
+| Cancelling a request without a reader once unread answers hold a tenth of the limit | It cancelled keyed calls that a router's kill had broken, and calls whose earlier answers were all fetched ([K1991](bugs/K1991.md)) |
+| **Stopping requests once the known costs reach the limit, and counting only keyed unread answers** | 90 to 110% of the limit for a burst that would cost 400%, and no stop at 96% through restarts, kills and pauses |
 
 **Why a request must be able to fail.** Suppose that every admitted request completes, and that a tenant below 90% is always admitted. A burst of answers of unknown length is then admitted whole, and costs any amount.
-Likewise, each committed answer can be fetched and billed, so unread answers above a tenth of the limit force either a refusal below 90% or an excess. P1 allows an explicit failure, and P2 binds only what was committed. So both decisions belong before the commit.
 
-`router/limits/running_costs.py` makes them:
+Likewise, each committed answer can be fetched and billed, so unread answers force either a refusal below 90% ([K1665](bugs/K1665.md)) or an excess ([K1014](bugs/K1014.md)). Only a failure before the commit avoids both. But a keyed request must run to its end, and an owner cannot tell a closed stream from a lost forwarder. So both bugs remain.
 
-- **Output.** Twice a second, an owner reports each request's output and 2 s more, beyond its reservation. The reply has the fleet's use. A request stops if the limit would be used up even without it, so a sole request finishes.
-- **That excess belongs to the period of the outcome,** and the reservation to that of the admission. In one period, a long answer counted twice for up to 75 s, which would now stop others.
-- **Unread answers** all count. Once they hold a tenth of the limit, a request whose client has left ends as cancelled. An owner adds its own answers of the last 90 s to the fleet's sum, so a burst can keep a tenth for each router.
+`router/limits/running_costs.py` reserves the output:
 
-A request no longer reserves its whole context from 90% on. That would put the use far above the limit, and so stop every long answer at 90%.
+- Twice a second, an owner reports each request's output and 2 s more, beyond its reservation.
+- That excess belongs to the period of the outcome, and the reservation to that of the admission. In one period, a long answer counted twice for up to 75 s.
+
+## What may stop a request
+
+The ledger's sum is an upper bound, which suits a retryable refusal. A stop is irreversible, so `router/limits/known_costs.py` keeps a lower bound beside it.
+
+- **It adds to one poll's bills the requests that still ran 2 s after that poll.** None of them can be in those bills. The highest sum over the recent polls counts, which covers the delay from an outcome to its bill. Only the coordinator's clock is used.
+- **From 90% of the limit on, an owner reports the real output of each request that has outgrown its reservation,** by reservation ID. So an adopter's report replaces its predecessor's. An entry lapses after 1.5 s, and an owner whose session may have ended sends none.
+- **A finished request keeps its cost** only if it had a reader, or was ordered for later.
+- **It is only in memory.** A new coordinator, a lost report and a router of release 0.9.0 can only lower it.
+- A request stops if that sum reaches the limit even without it, so a sole request finishes.
 
 ## Measurements
 
@@ -54,9 +64,9 @@ These are single runs of independent model-written reproductions, with real rout
 
 ## Costs
 
-- A request without a low `max_tokens` can fail at the limit, and one whose client has left can lose its answer. Release 0.9.0 promised that neither happens.
-- Reservations count in full. So requests with a high `max_tokens` that hold the whole limit stop a long answer, although less is billed.
-- After a router's crash, its requests' excess counts twice for about 80 s, and its lease is unusable ([K1663](bugs/K1663.md)).
+- A request without a low `max_tokens` can fail at the limit. Release 0.9.0 promised that this never happens.
+- The lower bound lacks the prompts of running requests, and the output of those within their reservations. So beside long answers, the limit can be exceeded by those reservations ([K1269](bugs/K1269.md)).
+- After a router's crash, its requests' excess counts twice for about 80 s in the upper bound, and its lease is unusable ([K1663](bugs/K1663.md)).
 - A coordinator writes to the journal when a lease grows, and about every 15 s for a limit that is in use. A tenant without a spend limit causes no write, and one attribute read for each request twice a second.
 - Retryable refusals for bursts that are large against the remainder ([K1664](bugs/K1664.md)).
 - A partition still gives each side the remainder ([K910](bugs/K910.md)).

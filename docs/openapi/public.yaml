@@ -1977,14 +1977,14 @@ components:
             The tenant or the project is at a rate limit, or the tenant is above its share of a
             router.
         - const: organization_spend_limit_exceeded
-          x-statuses: [429]
-          description: The tenant's spend limit is reached, at admission or during the request.
+          x-statuses: [409, 429]
+          description: The tenant's spend limit is reached. With 409, it has stopped the request.
         - const: project_spend_limit_exceeded
-          x-statuses: [429]
-          description: The project's spend limit is reached, at admission or during the request.
+          x-statuses: [409, 429]
+          description: The project's spend limit is reached. With 409, it has stopped the request.
         - const: api_key_spend_limit_exceeded
-          x-statuses: [429]
-          description: The key's spend limit is reached, at admission or during the request.
+          x-statuses: [409, 429]
+          description: The key's spend limit is reached. With 409, it has stopped the request.
         - const: change_limit_exceeded
           x-statuses: [429]
           description: The tenant has made too many changes to its account.

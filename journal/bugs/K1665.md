@@ -1,8 +1,12 @@
 # K1665: Closed streams with keys hold a spend limit until their answers expire
 
-**Status:** fixed
+**Status:** open
 
 **Rank:** 2
+
+**Issue:** The unread answers of closed streams with an `Idempotency-Key` count against a spend limit until they expire
+
+**Workaround:** Cancel a request whose stream you close
 
 **Found by:** a review of the fixes to spend limits
 
@@ -10,8 +14,8 @@
 
 **Cause:** The unread part of a keyed answer can be fetched and billed until it expires, so it counts against the limit.
 
-**Fix:** That of [K1014](K1014.md): unread answers hold only about a tenth of the limit.
+**Why it remains:** A router cannot know whether such an answer will be fetched.
 
 **Test:** `tests/simulator/test_spend_conservation.py::test_abandoned_streams_with_keys_do_not_block_their_tenant`
 
-**Cost:** Beyond that tenth, a keyed request that finishes without a client is cancelled, and its repeat gets that failure.
+**Failed attempts:** Cancelling a request without a client, once unread answers held a tenth of the limit, freed the rest of the limit. It was removed, because a keyed request must run to its end ([K1991](K1991.md)).

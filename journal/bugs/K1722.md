@@ -10,6 +10,6 @@
 
 **Cause:** The first fix of [K1014](K1014.md) counted every unread answer.
 
-**Fix:** Unread answers hold only about a tenth of the limit. See [spend-limits.md](../spend-limits.md).
+**Fix:** Only an answer with an `Idempotency-Key` counts beyond its first usage record, which leaves [K1665](K1665.md).
 
-**Test:** `tests/simulator/test_fleet_limits.py::test_closed_streams_cause_no_refusal_below_the_spend_limit`
+**Test:** `tests/simulator/test_fleet_limits.py::test_closed_streams_cause_no_final_refusal_below_the_spend_limit`

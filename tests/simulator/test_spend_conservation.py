@@ -191,17 +191,85 @@ def test_long_answers_below_nine_tenths_of_the_limit_are_neither_stopped_nor_ref
     assert set(tenant.codes) == {None}
 
 
-def test_answers_of_closed_streams_are_kept_up_to_a_tenth_of_the_limit():
+@pytest.mark.parametrize("seed", range(3))
+def test_no_request_fails_below_the_limit_through_restarts_and_kills(seed):
+    """K1990. The answers cost 96% of the limit, and every router is stopped while they run."""
+    tenant = SpendingTenant(seed, limit_cents=500)
+    cluster, rng, request_ids = tenant.fleet.cluster, tenant.rng, []
+
+    async def send_traffic():
+        body = {"model": MODEL, "input": "hi", "background": True}
+        for token_count in [2000, 3000, 5000, 6000] * 3:
+            body["fake_output_tokens"] = token_count
+            reply = await tenant.fleet.call(tenant.select_router(), "POST", "responses", body)
+            request_ids.append(reply.body["id"])
+            await asyncio.sleep(1)
+        await asyncio.sleep(rng.uniform(20, 50))
+        for router_id in rng.sample(list(cluster.routers), len(cluster.routers)):
+            if seed % 3 == 0:
+                await cluster.drain("router", router_id)
+                await asyncio.sleep(5)
+                tenant.fleet.restart_router(router_id)
+            elif seed % 3 == 1:
+                tenant.fleet.restart_router(router_id)
+            else:
+                await cluster.pause("router", router_id)
+                await asyncio.sleep(rng.uniform(3, 12))
+                await cluster.resume("router", router_id)
+            await asyncio.sleep(rng.uniform(6, 12))
+        for request_id in request_ids:
+            path, status = f"responses/{request_id}", "queued"
+            while status in ("queued", "in_progress"):
+                await asyncio.sleep(2)
+                body = await tenant.fleet.call_until_success(tenant.select_router(), "GET", path)
+                status = body["status"]
+            tenant.codes[status] += 1
+
+    assert (tenant.run(send_traffic), tenant.codes) == (480, {"completed": 12})
+
+
+def test_reservations_of_max_tokens_stop_no_request():
+    """K1990. The short requests reserve the rest of the limit, and cost a quarter of that."""
     tenant = SpendingTenant(1, limit_cents=200)
 
     async def send_traffic():
-        await tenant.send_requests(0.02, 600, ["unread", "unread without key"], MAX_TOKENS)
+        await tenant.send_requests(1, 3, token_count=3000, max_output_tokens=None)
+        await tenant.send_requests(0.2, 40, token_count=1000, max_output_tokens=4000)
 
-    assert 20 <= tenant.run(send_traffic) <= 20 + 3 * MAX_REQUEST_CENTS
+    assert tenant.run(send_traffic) <= 170
+    assert SPEND_CODE not in tenant.codes
 
 
+def test_closed_streams_with_keys_run_to_their_end():
+    """K1991. Their answers cost half of the limit."""
+    tenant = SpendingTenant(1, limit_cents=60)
+
+    async def send_traffic():
+        await tenant.send_requests(0.1, 100, ["unread"], MAX_TOKENS)
+
+    assert tenant.run(send_traffic) == 10 * MAX_REQUEST_CENTS
+
+
+def test_stopped_request_is_no_refusal():
+    """K1992. A 429 means that the call has started nothing."""
+    tenant = SpendingTenant(1, limit_cents=100)
+    body = {"model": MODEL, "input": "hi", "fake_output_tokens": 3000}
+
+    async def send_traffic():
+        calls = []
+        for _ in range(6):
+            call = tenant.fleet.call(tenant.select_router(), "POST", "responses", body)
+            calls.append(asyncio.create_task(call))
+            await asyncio.sleep(2)
+        for reply in await asyncio.gather(*calls):
+            tenant.codes[reply.status, (reply.body["error"] or {}).get("code")] += 1
+
+    tenant.run(send_traffic)
+    assert set(tenant.codes) == {(200, None), (409, SPEND_CODE)}
+
+
+@expect_failure("K1014: late fetches of closed streams without a key exceed a spend limit")
 def test_late_fetches_without_keys_stay_within_the_limit():
-    """K1014."""
     tenant = SpendingTenant(1, limit_cents=30)
 
     async def send_traffic():
@@ -231,8 +299,8 @@ def test_burst_of_half_the_limit_is_admitted():
     assert tenant.run(tenant.send_burst) == 90
 
 
+@expect_failure("K1665: closed streams with keys hold a spend limit until their answers expire")
 def test_abandoned_streams_with_keys_do_not_block_their_tenant():
-    """K1665."""
     tenant = SpendingTenant(1, limit_cents=30)
 
     async def send_traffic():
@@ -281,8 +349,8 @@ def test_prediction_is_not_taken_as_billed_while_a_metro_is_down():
     assert tenant.codes == {None: 1}
 
 
+@expect_failure("K1826: deleted answers still hold a spend limit")
 def test_delete_of_unread_answers_frees_the_limit():
-    """K1826."""
     tenant = SpendingTenant(1, limit_cents=30)
 
     async def send_traffic():
@@ -296,3 +364,14 @@ def test_delete_of_unread_answers_frees_the_limit():
 
     tenant.run(send_traffic)
     assert tenant.codes == {None: 1}
+
+
+@expect_failure("K1269: long answers can use the part of a limit that others have reserved")
+def test_long_answers_beside_reserved_ones_stay_within_the_limit():
+    tenant = SpendingTenant(1, limit_cents=200)
+
+    async def send_traffic():
+        await tenant.send_requests(2, 4, token_count=2000, max_output_tokens=None)
+        await tenant.send_requests(0.5, 12, token_count=2000, max_output_tokens=2000)
+
+    assert tenant.run(send_traffic) <= 200 + len(METROS) * 20

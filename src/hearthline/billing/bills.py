@@ -142,8 +142,13 @@ def compute_payment(
 
 
 def _compute_open_cost(bill: Bill | None) -> int:
-    """A failure's tokens cannot be fetched, so its first record has all that were delivered."""
-    if not bill or (bill.first_record and not bill.summary.is_completion):
+    """Without a key, a stream that was not resumed counts as stopped by its user.
+
+    A failure's tokens cannot be fetched, so its first record has all that were delivered.
+    """
+    if not bill or (
+        bill.first_record and not (bill.summary.is_keyed and bill.summary.is_completion)
+    ):
         return 0
     billed_cost = bill.first_record.cost_nano_usd if bill.first_record else 0
     return max(0, bill.summary.compute_max_cost() - billed_cost)

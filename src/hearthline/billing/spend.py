@@ -58,8 +58,6 @@ class MetroCosts(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """`billed`, the open costs, and the reservations of unfinished requests."""
     settled: int = 0
     """`total` without the requests that were reserved in or after the period that was asked for."""
-    unread: int = 0
-    """The open costs."""
 
 
 def get_period(wall_time: float) -> int:

@@ -101,6 +101,8 @@ class OutcomeSummary(msgspec.Struct, frozen=True, omit_defaults=True):
     """None if no home is paid."""
     reserved_period: int = 0
     """`Reservation.period`, or 0 for a request without a spend limit."""
+    is_keyed: bool = False
+    """With `reserved_period`: whether the client may come back for an answer that it has left."""
     reserved_cost: int | None = None
     """If set, the holder counts the cost only up to this, and the request's owner the excess."""
     claimed_cost: int | None = None

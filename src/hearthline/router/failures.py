@@ -105,15 +105,6 @@ SPEND_LIMITS_EXCEEDED = {
     )
     for kind, name in _SPEND_LIMIT_OWNERS.items()
 }
-SPEND_LIMIT_STOPS = {
-    kind: Failure(
-        429,
-        f"{kind}_spend_limit_exceeded",
-        f"The request was stopped, because bills and other requests hold the {name}'s whole "
-        "monthly spend limit.",
-    )
-    for kind, name in _SPEND_LIMIT_OWNERS.items()
-}
 CRASH_LIMIT_EXCEEDED = Failure(
     429,
     "crash_limit_exceeded",
@@ -124,12 +115,14 @@ CRASH_LIMIT_EXCEEDED = Failure(
 # The rest are final outcomes.
 CANCELLED = Failure(409, "request_cancelled", "The request was cancelled.")
 CLIENT_GONE = Failure(409, "request_cancelled", "The request was cancelled after its client left.")
-TOO_MANY_UNREAD_ANSWERS = Failure(
-    409,
-    "request_cancelled",
-    "The request was cancelled after its client left, because unread answers hold a tenth of a "
-    "spend limit.",
-)
+SPEND_LIMIT_STOPS = {
+    kind: Failure(
+        409,
+        f"{kind}_spend_limit_exceeded",
+        f"The request was stopped, because the {name} has reached its monthly spend limit.",
+    )
+    for kind, name in _SPEND_LIMIT_OWNERS.items()
+}
 CONVERSATION_DELETED = Failure(
     409, "request_cancelled", "The request was cancelled by the delete of its conversation."
 )

@@ -41,8 +41,6 @@ MIN_RENEWAL_INTERVAL_S = 0.5
 _FIRST_RENEWAL_DELAY_S = 0.05
 _RENEWAL_TIMEOUT_S = 2.0
 _RETURN_TIMEOUT_S = 0.25
-_MAX_UNREAD_SHARE = 0.1
-"""The share of a spend limit that answers whose clients have left may hold."""
 _MAX_RESERVED_TOKENS = 4096
 """A `max_tokens` up to this is always reserved in full. A higher one says little of the output."""
 _SPEND_FAILOVER_S = 5.0
@@ -176,7 +174,8 @@ class LeaseHolder:
 
     def open_spend_holding(self, quota: Quota) -> SpendHolding | None:
         """Return the holding of a running request's limit. It learns the use without a lease."""
-        holding = self._open_holding(quota) if self._quotas.get_limit(quota) else None
+        is_needed = self._quotas.get_limit(quota) and not self.is_stopping
+        holding = self._open_holding(quota) if is_needed else None
         if not isinstance(holding, SpendHolding):
             return None
         if holding.offered_at == -math.inf:
@@ -184,22 +183,19 @@ class LeaseHolder:
         holding.offered_at = self._runtime.get_time()
         return holding
 
-    def get_overdraft(self, quota: Quota) -> float:
-        """Return by how much the fleet's bills and reservations exceed the limit of `quota`."""
-        holding, limit = self._holdings.get(quota), self._quotas.get_limit(quota)
-        return holding.get_known_use() - limit if limit and isinstance(holding, SpendHolding) else 0
+    def report_running_costs(self, quota: Quota, costs: dict[int, int]) -> None:
+        """Send `costs` as `SpendReport.running_costs` at once, if `quota` is near its limit."""
+        holding, limit = self.open_spend_holding(quota), self._quotas.get_limit(quota)
+        if holding and limit and holding.is_near_limit(limit) and not holding.is_renewing:
+            holding.running_costs = costs
+            self._new_holdings[quota] = holding
 
-    def admit_unread_cost(self, quotas: list[Quota], cost: int) -> bool:
-        """Count an answer that waits for a fetch, unless such answers hold their whole share."""
-        now = self._runtime.get_time()
-        holdings = list(filter(None, map(self.open_spend_holding, quotas)))
-        for holding in holdings:
-            limit = self._quotas.get_limit(holding.quota) or 0
-            if holding.get_unread_cost(now) >= _MAX_UNREAD_SHARE * limit:
-                return False
-        for holding in holdings:
-            holding.add_unread_cost(cost, now)
-        return True
+    def take_overdraft(self, quota: Quota) -> float:
+        """Return the fleet's known cost minus the limit of `quota`, once for each lease."""
+        holding, limit = self._holdings.get(quota), self._quotas.get_limit(quota)
+        return (
+            holding.take_known_cost() - limit if limit and isinstance(holding, SpendHolding) else 0
+        )
 
     async def return_leases(self) -> None:
         """Report the spend limits' final use, so that the rest of their leases is free at once."""
@@ -207,6 +203,7 @@ class LeaseHolder:
         holdings = [each for each in self._holdings.values() if isinstance(each, SpendHolding)]
         for holding in holdings:
             del self._holdings[holding.quota]
+            holding.set_excess_cost(0)  # The adopters report it.
             holding.release_lease()
             holding.is_renewing = False  # The coordinator ignores an overtaken report.
         if holdings and (tasks := self._start_renewals(holdings)):

@@ -37,8 +37,6 @@ class Settlement(msgspec.Struct, frozen=True, array_like=True, gc=False):
     cost: int = 0
     billed: int = 0
     """The month's billed costs, which also include those of later requests."""
-    unread: int = 0
-    """As `MetroCosts.unread`."""
 
 
 class SpendReport(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -55,6 +53,10 @@ class SpendReport(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """What the router's running requests need beyond their reservations."""
     refundable_cost: float = math.inf
     """The part of `costs` that outcomes can still return to `balance`."""
+    running_costs: dict[int, int] = {}
+    """Near the limit: the cost of each long request's output so far, by reservation ID."""
+    finished_costs: dict[int, int] = {}
+    """The final costs of such requests. They are sent once, as a loss only lowers `known_cost`."""
 
 
 class Report(msgspec.Struct, array_like=True, gc=False):
@@ -101,6 +103,8 @@ class Lease(msgspec.Struct, frozen=True, array_like=True, gc=False):
     is_provisional: bool = False
     """The coordinator may not know every holder yet, so it is small, and is renewed when used."""
     settlement: Settlement | None = None
+    known_cost: int = 0
+    """`KnownCosts.compute_total` of a spend limit."""
 
 
 def get_capacity(unit: Unit, limit: float) -> float:

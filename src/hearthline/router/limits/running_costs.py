@@ -1,18 +1,18 @@
 """Keeps this router's running requests within their spend limits. See journal/spend-limits.md.
 
-Admission cannot know an answer's length, nor whether its client will stay. So the owner reserves
-further output while it is generated, and commits an unread answer only while few others are unread.
+Admission cannot know an answer's length, so the owner reserves further output while it is
+generated. Reservations only refuse new requests. A stop depends on `KnownCosts` alone.
 """
 
 import asyncio
 import collections
+import heapq
 import math
 from typing import NamedTuple
 
 from hearthline.billing.spend import Reservation, get_period
 from hearthline.billing.usage import OutcomeSummary
 from hearthline.journal.records import Record, Work
-from hearthline.protocol.errors import Failure
 from hearthline.router import failures
 from hearthline.router.limits.holder import MIN_RENEWAL_INTERVAL_S, LeaseHolder
 from hearthline.router.limits.quotas import Quota, list_reserved_quotas, restore_charge
@@ -24,8 +24,8 @@ from hearthline.router.requests.table import RequestTable
 
 _LOOKAHEAD_S = 2.0
 """A request holds the output of this much more time, by which every router has learned of it."""
-_MAX_READER_GAP_S = 0.25
-"""A client has left once its request has had no reader for this long."""
+_MAX_REPORTED_COUNT = 1000
+"""The limit on the running requests in one report."""
 
 
 class _ExcessCost(NamedTuple):
@@ -34,25 +34,26 @@ class _ExcessCost(NamedTuple):
     cost_nano_usd: int
     reservation: Reservation
     request: OwnedRequest
+    output_cost: int
+    """The cost of the output so far, without the prompt, whose tokens are only estimated."""
 
 
 class RunningCosts:
     def __init__(
         self, dependencies: Dependencies, requests: RequestTable, holder: LeaseHolder
     ) -> None:
-        self._runtime = dependencies.runtime
+        self._membership = dependencies.membership
         self._requests = requests
         self._holder = holder
         self._excess_costs: dict[str, _ExcessCost] = {}
         """By request ID."""
         dependencies.usage_listeners.append(self._finish_request)
-        dependencies.completion_checks.append(self._check_completion)
 
     async def repeat_reservations(self) -> None:
         """Keep each reservation ahead of its output, and stop the requests that have no more."""
         quotas: list[Quota] = []
         while True:
-            await asyncio.sleep(MIN_RENEWAL_INTERVAL_S)
+            await asyncio.sleep(MIN_RENEWAL_INTERVAL_S / 2)
             self._excess_costs = self._list_excess_costs()
             by_quota = collections.defaultdict[Quota, list[_ExcessCost]](list)
             for excess in self._excess_costs.values():
@@ -63,59 +64,42 @@ class RunningCosts:
                     costs = (each.cost_nano_usd for each in by_quota.get(quota, ()))
                     holding.set_excess_cost(sum(costs))
             quotas = list(by_quota)
+            if not self._membership.is_session_certain:
+                continue  # An adopter may have finished the requests, and billed them.
+            for quota, excess_costs in by_quota.items():
+                self._report_outputs(quota, excess_costs)
+            await asyncio.sleep(MIN_RENEWAL_INTERVAL_S / 2)  # For the replies.
             for quota, excess_costs in by_quota.items():
                 self._stop_requests(quota, excess_costs)
 
     def _list_excess_costs(self) -> dict[str, _ExcessCost]:
-        """Also open the holdings that `_check_completion` may need."""
         excess_costs = {}
         for request_id, request in self._requests.by_id.items():
-            if reservation := request.state.record.reservation:
-                if (cost := _predict_cost(request, _LOOKAHEAD_S) - reservation.cost_nano_usd) > 0:
-                    excess_costs[request_id] = _ExcessCost(cost, reservation, request)
-                if self._has_client_left(request):
-                    for quota in list_reserved_quotas(reservation):
-                        self._holder.open_spend_holding(quota)
+            if (reservation := request.state.record.reservation) and (
+                cost := _predict_cost(request, _LOOKAHEAD_S) - reservation.cost_nano_usd
+            ) > 0:
+                rates, token_count = request.info.rates, _predict_tokens(request, 0.0)
+                output_cost = rates.compute_cost(0, 0, token_count) if rates else 0
+                excess_costs[request_id] = _ExcessCost(cost, reservation, request, output_cost)
         return excess_costs
 
+    def _report_outputs(self, quota: Quota, excess_costs: list[_ExcessCost]) -> None:
+        running = (each for each in excess_costs if _is_running(each.request))
+        largest = heapq.nlargest(_MAX_REPORTED_COUNT, running, key=_get_output_cost)
+        costs = {each.reservation.reservation_id: each.output_cost for each in largest}
+        self._holder.report_running_costs(quota, costs)
+
     def _stop_requests(self, quota: Quota, excess_costs: list[_ExcessCost]) -> None:
-        """Stop each request without which `quota` would still be used up, the cheapest first."""
-        overdraft = self._holder.get_overdraft(quota)
-        for excess in sorted(excess_costs, key=_sum_held_cost) if overdraft > 0 else ():
+        """Stop each request without which the known costs reach `quota`, the cheapest first."""
+        overdraft = self._holder.take_overdraft(quota)
+        for excess in sorted(excess_costs, key=_get_output_cost) if overdraft > 0 else ():
             request, reservation = excess.request, excess.reservation
-            if overdraft < (held_cost := _sum_held_cost(excess)):
+            if overdraft < excess.output_cost:
                 return
-            is_reserved = (
-                _predict_cost(request, MIN_RENEWAL_INTERVAL_S) <= reservation.cost_nano_usd
-            )
-            if request.state.failure or (request.state.phase is Phase.RUNNING and not is_reserved):
-                is_billed = request.state.policy.is_streamed
-                overdraft -= held_cost - (_predict_cost(request, 0.0) if is_billed else 0)
+            if _is_running(request) and _predict_cost(request, 0.0) > reservation.cost_nano_usd:
+                overdraft -= 0 if request.state.policy.is_streamed else excess.output_cost
                 kind = quota.get_scope_kind(reservation.key_id)
                 request.handle_event(events.Failed(failures.SPEND_LIMIT_STOPS[kind]))
-
-    def _check_completion(self, request_id: str, completion: events.Completed) -> Failure | None:
-        """Return the outcome of a request whose answer must not wait for a fetch."""
-        request = self._requests.by_id[request_id]
-        if not (
-            (reservation := request.state.record.reservation) and self._has_client_left(request)
-        ):
-            return None
-        token_count = completion.counts.completion_tokens
-        cost = restore_charge(request.context.work).compute_cost(token_count)
-        is_admitted = self._holder.admit_unread_cost(list_reserved_quotas(reservation), cost)
-        return None if is_admitted else failures.TOO_MANY_UNREAD_ANSWERS
-
-    def _has_client_left(self, request: OwnedRequest) -> bool:
-        """False if the system may have broken its call, and for output that is billed unread."""
-        state = request.state
-        return (
-            state.phase is Phase.RUNNING
-            and not (request.readers.waiters or request.is_submitter_expected)
-            and not (state.policy.is_background or request.info.is_turn)
-            and not (state.is_adopted or state.record.attempt > 1)
-            and self._runtime.get_time() > state.reader_seen_at + _MAX_READER_GAP_S
-        )
 
     def _finish_request(self, work: Work, record: Record, summary: OutcomeSummary) -> None:
         """Replace the request's predicted excess with its final one, in the same report."""
@@ -126,14 +110,33 @@ class RunningCosts:
             for quota in list_reserved_quotas(record.reservation):
                 if holding := self._holder.open_spend_holding(quota):
                     holding.finish_excess_cost(predicted_cost, period, cost)
+                    if excess and len(holding.finished_costs) < _MAX_REPORTED_COUNT:
+                        known_cost = _compute_known_cost(excess.request, summary)
+                        holding.finished_costs[record.reservation.reservation_id] = known_cost
 
 
-def _sum_held_cost(excess: _ExcessCost) -> int:
-    return excess.reservation.cost_nano_usd + excess.cost_nano_usd
+def _get_output_cost(excess: _ExcessCost) -> int:
+    return excess.output_cost
+
+
+def _is_running(request: OwnedRequest) -> bool:
+    return request.state.phase is Phase.RUNNING and not request.state.failure
+
+
+def _compute_known_cost(request: OwnedRequest, summary: OutcomeSummary) -> int:
+    """Return the cost of a finished request's output, or 0 if that may never be delivered."""
+    token_count = summary.ordered_tokens
+    if request.readers.waiters and (summary.is_completion or request.state.policy.is_streamed):
+        token_count = min(summary.total.completion_tokens, summary.max_tokens)
+    return summary.rates.compute_cost(0, 0, token_count) if summary.rates else 0
+
+
+def _predict_tokens(request: OwnedRequest, duration_s: float) -> int:
+    features = request.context.work.prompt.features
+    return features.limit_tokens(math.ceil(request.predict_tokens(duration_s)))
 
 
 def _predict_cost(request: OwnedRequest, duration_s: float) -> int:
     """Return the request's cost after `duration_s` more of output, or 0 before any output."""
-    work = request.context.work
-    token_count = work.prompt.features.limit_tokens(math.ceil(request.predict_tokens(duration_s)))
-    return restore_charge(work).compute_cost(token_count) if token_count else 0
+    token_count = _predict_tokens(request, duration_s)
+    return restore_charge(request.context.work).compute_cost(token_count) if token_count else 0

@@ -256,6 +256,7 @@ class SpendCoordinator:
             has_all_costs = costs.keys() >= {*all_metros, *state.metros}
             hint = 0 if has_all_costs else self._quotas.get_reached_cost(quota, month)
             ledger.add_lower_bound(period, list(costs.values()), hint, limit)
+            ledger.known_costs.add_poll(sum(each.billed for each in costs.values()), now)
             if is_complete:
                 ledger.settle_period(period, costs, all_metros, hint)
             ledger.polled_at = now

@@ -21,8 +21,6 @@ _FIRST_SHARE = 0.1
 _NEAR_LIMIT_SHARE = 0.9
 """From this share of the limit on, a request reserves the highest count of its prompt."""
 _RISE_WEIGHT, _FALL_WEIGHT = 0.2, 0.05
-_UNREAD_WINDOW_S = 90.0
-"""Exceeds the time from an outcome's commit to a settlement that has its open cost."""
 _MAX_PERIOD_COUNT = 64
 """While no period is settled, the oldest ones beyond this count are merged."""
 
@@ -45,6 +43,7 @@ class SpendHolding(Holding):
     __slots__ = (
         "_excess_cost",
         "_holding_id",
+        "_known_cost",
         "_mean_tokens",
         "_needs_lease",
         "_periods",
@@ -52,9 +51,9 @@ class SpendHolding(Holding):
         "_reported_costs",
         "_reported_excess",
         "_sequence",
-        "_unread_cost",
-        "_unread_until",
         "_usable_until",
+        "finished_costs",
+        "running_costs",
         "settlement",
     )
 
@@ -71,7 +70,10 @@ class SpendHolding(Holding):
         self._needs_lease = False
         """As in the last report. Without it, a reply only gives the fleet's use."""
         self._reported_at = self._usable_until = -math.inf
-        self._unread_cost, self._unread_until = 0, -math.inf
+        self._known_cost = 0
+        self.running_costs: dict[int, int] = {}
+        self.finished_costs: dict[int, int] = {}
+        """Both are for the next `SpendReport`."""
 
     @property
     def is_running_out(self) -> bool:
@@ -94,10 +96,10 @@ class SpendHolding(Holding):
         weight = _RISE_WEIGHT if token_count > self._mean_tokens else _FALL_WEIGHT
         self._mean_tokens += weight * (token_count - self._mean_tokens)
 
-    def get_known_use(self) -> float:
-        """Return the fleet's use. The registry's cost is left out, because it falls only late."""
-        lease = self.lease
-        return (lease.billed if lease.is_provisional else lease.used) + self.report.used
+    def take_known_cost(self) -> int:
+        """Return the last lease's `known_cost` once, and then 0, because a stop can lower it."""
+        cost, self._known_cost = self._known_cost, 0
+        return cost
 
     def set_excess_cost(self, cost: int) -> None:
         """Set what this router's running requests hold beyond their reservations at any holder."""
@@ -110,15 +112,6 @@ class SpendHolding(Holding):
         self.set_excess_cost(max(0, self._excess_cost - predicted_cost))
         if cost:
             self._add_cost(self._periods.setdefault(period, _Period()), cost)
-
-    def get_unread_cost(self, now: float) -> int:
-        """Return the fleet's unread cost, with this router's answers that a settlement can lack."""
-        return max(self.settlement.unread, self._unread_cost if now < self._unread_until else 0)
-
-    def add_unread_cost(self, cost: int, now: float) -> None:
-        self._unread_cost = self.get_unread_cost(now) + cost
-        if now >= self._unread_until:
-            self._unread_until = now + _UNREAD_WINDOW_S
 
     def prepare_offer(self, limit: float, metro_count: int, billed: int, now: float) -> None:
         self.offered_at = now
@@ -136,7 +129,7 @@ class SpendHolding(Holding):
 
     def start_month(self, month: int) -> None:
         """Return to a first allowance. Unfinished requests still count in the new month."""
-        self.month, self.settlement = month, Settlement()
+        self.month, self.settlement, self._known_cost = month, Settlement(), 0
         self.lease = Lease(0, 0, 0, 0, 0, (0, 0), 0, 0, True)
         self._balance, self._usable_until = math.inf, -math.inf
 
@@ -180,14 +173,17 @@ class SpendHolding(Holding):
             self.settlement,
             self._excess_cost,
             sum(sum(each.reservations.values()) for each in self._periods.values()),
+            self.running_costs,
+            self.finished_costs,
         )
+        self.running_costs, self.finished_costs = {}, {}
         return report
 
     def set_lease(self, lease: Lease, now: float) -> None:
         settlement = lease.settlement or Settlement(self.month)
         if settlement.month != self.month:  # One of the two clocks has not reached the new month.
             return
-        self.lease, self._leased_at = lease, now
+        self.lease, self._leased_at, self._known_cost = lease, now, lease.known_cost
         if self._needs_lease:
             self._usable_until = self._reported_at + LEASE_DURATION_S
             reported = sum(e for p, e in self._reported_costs.items() if p >= settlement.period)

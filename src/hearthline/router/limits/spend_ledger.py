@@ -18,6 +18,7 @@ import msgspec
 from msgspec.structs import replace
 
 from hearthline.billing.spend import MetroCosts, get_period, sum_costs
+from hearthline.router.limits.known_costs import KnownCosts
 from hearthline.router.limits.leases import Lease, Report, Settlement, SpendReport
 from hearthline.router.limits.spend_holding import LEASE_DURATION_S, compute_first_allowances
 
@@ -73,6 +74,7 @@ class SpendLedger:
         self.revision = revision
         """The revision of `state` in the journal."""
         self.needs_write = False
+        self.known_costs = KnownCosts()
         self.created_at = self.reported_at = now
         self.polled_at = self.hinted_at = -math.inf
         self._polled_total = 0
@@ -104,13 +106,17 @@ class SpendLedger:
         if is_new and report.known_used and spend.settlement.month == state.settlement.month:
             self._continue_from(max(earlier_used, report.known_used) + report.used, wall_time)
         self._add_demand(holder, report.offered, now)
+        self.known_costs.add_report(spend.running_costs, spend.finished_costs, now)
+        known_cost = self.known_costs.compute_total(now)
         if not state.is_known:
             return None
         amount = (
             self._grant_amount(holder, spend, limit, hint, wall_time) if holder.has_lease else 0
         )
         used, settlement = self.get_used(), state.settlement
-        return Lease(amount, 0, 0, used, 0, (0, 0), 0, settlement.billed, settlement=settlement)
+        return Lease(
+            amount, 0, 0, used, 0, (0, 0), 0, settlement.billed, False, settlement, known_cost
+        )
 
     def _grant_amount(
         self, holder: _Holder, spend: SpendReport, limit: float, hint: int, wall_time: float
@@ -151,9 +157,7 @@ class SpendLedger:
             cost = max(cost, self._first_hint) if hint else cost
         reached_cost = hint if limit <= hint != state.own_hint else 0
         billed = max(state.settlement.billed, polled.billed, reached_cost)
-        self._set_settlement(
-            replace(state.settlement, cost=cost, billed=billed, unread=polled.unread)
-        )
+        self._set_settlement(replace(state.settlement, cost=cost, billed=billed))
         self._polled_total = polled.total
 
     def settle_period(
@@ -182,7 +186,7 @@ class SpendLedger:
         state.absent_metros, state.is_known = absent_metros, True
         polled = sum_costs([polled, state.absent_costs])
         self._set_settlement(
-            Settlement(state.settlement.month, period, polled.settled, polled.billed, polled.unread)
+            Settlement(state.settlement.month, period, polled.settled, polled.billed)
         )
         self._polled_total = polled.total
 

@@ -201,9 +201,4 @@ class AttemptEffects:
             )
         elif attempt.gpu_index is not None and isinstance(result, events.Completed):
             context.dependencies.placer.record_free_slot(attempt.node.gpus[attempt.gpu_index])
-        if context.state.record.reservation and isinstance(result, events.Completed):
-            for check_completion in context.dependencies.completion_checks:
-                if failure := check_completion(context.work.info.request_id, result):
-                    context.handle_event(events.Failed(failure))
-                    return
         context.handle_event(result)

@@ -8,7 +8,6 @@ from hearthline.billing.usage import OutcomeSummary
 from hearthline.journal.records import Record, Work
 from hearthline.journal.requests import RequestJournal
 from hearthline.journal.sessions import Membership
-from hearthline.protocol.errors import Failure
 from hearthline.router.admission.control import AdmissionControl
 from hearthline.router.admission.rate_limits import HedgeBudget
 from hearthline.router.admission.readiness import Readiness
@@ -19,7 +18,6 @@ from hearthline.router.fleet.fleet import Fleet
 from hearthline.router.metrics import Metrics
 from hearthline.router.placement.placer import Placer
 from hearthline.router.requests.blame import Blame
-from hearthline.router.requests.events import Completed
 from hearthline.router.requests.flush_schedule import FlushSchedule
 from hearthline.router.requests.recount import Recounter
 from hearthline.runtime import Runtime
@@ -48,10 +46,6 @@ class Dependencies:
         default_factory=list
     )
     """Called after the outcome's commit of an accepted request that a limit counts."""
-    completion_checks: list[Callable[[str, Completed], Failure | None]] = field(
-        default_factory=list
-    )
-    """Called with the ID of a request under a spend limit. A failure replaces its completion."""
     late_count_listeners: list[Callable[[asyncio.Task[OutcomeSummary]], None]] = field(
         default_factory=list
     )

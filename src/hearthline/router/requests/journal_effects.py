@@ -211,7 +211,12 @@ class JournalEffects:
         if reservation := state.record.reservation:
             is_short = outcome.finished_at - outcome.info.created_at < _MAX_SHORT_REQUEST_S
             cost = None if is_short else reservation.cost_nano_usd
-            summary = replace(summary, reserved_period=reservation.period, reserved_cost=cost)
+            summary = replace(
+                summary,
+                reserved_period=reservation.period,
+                reserved_cost=cost,
+                is_keyed=state.policy.is_keyed,
+            )
         if not (attempt and summary.total.has_counts) or (
             attempt.may_have_been_streamed and outcome.failure
         ):

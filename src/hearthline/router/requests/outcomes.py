@@ -37,7 +37,6 @@ _BILLABLE_FAILURES = (
     failures.CLIENT_GONE,
     failures.CONVERSATION_DELETED,
     failures.OUTPUT_TOO_LARGE,
-    failures.TOO_MANY_UNREAD_ANSWERS,
 )
 
 

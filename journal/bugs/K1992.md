@@ -1,0 +1,23 @@
+# K1992: A request that a spend limit has stopped gets 429
+
+**Status:** partly fixed
+
+**Rank:** 3
+
+**Issue:** A repeat with the `Idempotency-Key` of a request that a spend limit has stopped gets the same 409, also after the limit is raised
+
+**Workaround:** Use a new key
+
+**Found by:** an independent model-run test of an unreleased fix
+
+**Symptom:** A stopped call got 429, and so did each retry with its key after the limit was raised. A 429 means that the call has started nothing.
+
+**Cause:** The outcome had the status of the refusal with the same code.
+
+**Fix:** It has the status 409, like a cancel. A failed response has the code in `hearthline.error_code`, because OpenAI's schema enumerates `error.code`.
+
+**Why it remains:** A key names one request, and that has one final outcome.
+
+**Failed attempts:** None.
+
+**Test:** `tests/simulator/test_spend_conservation.py::test_stopped_request_is_no_refusal`

@@ -1,0 +1,31 @@
+"""The costs that may stop a request count each request at most once (K1990)."""
+
+from hearthline.router.limits.known_costs import KnownCosts
+
+
+def test_report_of_an_adopter_replaces_that_of_the_earlier_owner():
+    costs = KnownCosts()
+    costs.add_report({1: 50, 2: 30}, {}, 100.0)
+    costs.add_report({1: 55}, {}, 100.5)
+    assert costs.compute_total(100.5) == 85
+    assert costs.compute_total(101.6) == 55
+
+
+def test_finished_request_counts_once_before_and_after_its_bill():
+    costs = KnownCosts()
+    costs.add_poll(20, 90.0)
+    costs.add_report({1: 50}, {}, 100.0)
+    costs.add_report({}, {1: 52}, 100.5)
+    costs.add_poll(20, 101.0)
+    assert costs.compute_total(101.0) == 72
+    costs.add_poll(72, 105.0)
+    assert costs.compute_total(105.0) == 72
+    costs.add_report({1: 50, 2: 10}, {}, 110.0)
+    assert costs.compute_total(110.0) == 82
+
+
+def test_delayed_report_is_not_added_to_a_poll_that_has_its_bill():
+    costs = KnownCosts()
+    costs.add_poll(52, 100.0)
+    costs.add_report({1: 50}, {}, 101.0)
+    assert costs.compute_total(101.0) == 52
