@@ -16,6 +16,7 @@ from hearthline.registry.models import Model
 from hearthline.registry.routing import Routing
 from hearthline.router.admission.readiness import RouterPhase
 from hearthline.router.failures import ROUTER_BUSY
+from hearthline.router.fleet.loop_lag import LoopLag
 from hearthline.router.submission.key_lookup import LookupBudget
 from hearthline.testbed.scenario import Event, Links, Metro
 from hearthline.testbed.workload.bodies import Request
@@ -213,6 +214,25 @@ def test_overloaded_owner_waits_for_a_slow_key_lookup_only_for_a_repeat(
     (call,) = repeats[0].calls
     assert call.http_status == (200 if is_repeat else 429)
     assert is_repeat or call.ended_at - call.started_at < 0.1
+
+
+def test_lagging_owner_refuses_its_first_new_key_without_a_slow_lookup(monkeypatch):
+    record_lag, cluster, records = LoopLag.record_lag, create_fleet(), []
+    monkeypatch.setattr(LoopLag, "record_lag", lambda self, lag_s: record_lag(self, lag_s + 0.01))
+    first, second = create_requests(2)
+
+    async def submit_requests():
+        await submit_keyed(cluster, [first])
+        for simulated in cluster.routers.values():
+            simulated.router.requests.submit_request = lambda *_: ROUTER_BUSY
+        for metro in cluster.plan.metros.values():
+            cluster.hosts[await cluster.find_leader(metro.name)].rtt_s = 0.09
+        records.extend(await submit_keyed(cluster, [second]))
+
+    run_requests(cluster, [], submit_requests)
+    (call,) = records[0].calls
+    assert call.http_status == 429
+    assert call.ended_at - call.started_at < 0.15
 
 
 def test_idle_entries_keep_their_links_and_do_not_poll_each_other():

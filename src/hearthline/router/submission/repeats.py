@@ -27,6 +27,8 @@ from hearthline.router.submission.key_lookup import KeyLookup, LookupBudget
 
 _FINAL_STATUSES = (HTTPStatus.BAD_REQUEST, HTTPStatus.NOT_FOUND)
 """No retry follows these, so the key is always looked up. The API limits refused bodies."""
+_OVERLOAD_LAG_S = 0.005
+"""Beyond this lag of the event loop, a confirmed lookup outlasts the time for a busy reply."""
 
 
 class Repeats:
@@ -106,7 +108,8 @@ class Repeats:
     ) -> Vote | Failure:
         """Return the vote for the request that `submission` repeats, or the failure to report."""
         is_shed = failure.code == failures.FLEET_BUSY.code and (is_probably_new or not refused_id)
-        if is_shed and self.lookup_budget.is_overloaded and not submission.is_retry:
+        is_lagging = self._loop_lag.standing_lag_s > _OVERLOAD_LAG_S
+        if is_shed and (self.lookup_budget.is_overloaded or is_lagging) and not submission.is_retry:
             found = await lookup.resolve_overload(failure)
         else:
             found = await lookup.resolve_refusal(failure, refused_id)
