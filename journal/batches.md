@@ -100,3 +100,5 @@ A line now waits at the router that will own it, before its first commit, while 
 Lines for another metro do not wait, so each feeder still queues its whole window there. The gain was not timed alone. With it, a soak's journal at half size had 100 to 165 MB after 90 s, and its routers 140 to 250 MB.
 
 Not built: a window that shrinks while chat is late. With one of three routers down, the others were at 0.9 of a core, and chat was as clean as before.
+
+`scripts/batch-benchmark --no-faults --documents 15000` on 12 cores started 444 to 480 lines a second in its steady state, against 450 to 520 above, and used 87.5% of the idle GPU time in its 38 s. That is one run, and the run without the changes did not finish.
