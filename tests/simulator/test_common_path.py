@@ -6,17 +6,19 @@ from statistics import fmean
 from unittest.mock import patch
 
 import pytest
+from msgspec.structs import replace
 
 from hearthline.journal import outcomes
 from hearthline.journal.requests import RequestJournal
 from hearthline.router.claims import checks
 from hearthline.router.requests import search_effects, writer
+from hearthline.router.requests.driver import OwnedRequest
 from hearthline.router.requests.flush_schedule import FlushSchedule
 from hearthline.store import keys
 from hearthline.store.etcd.confirmation import needs_confirmation
 from tests.support.journal_simulation import run_script
 from tests.support.simulation.limits import create_metro
-from tests.support.simulator import METRO, submit_request
+from tests.support.simulator import METRO, create_request, run_requests, submit_request
 
 STREAM_COUNT = 100
 
@@ -113,11 +115,11 @@ def test_outcome_that_cannot_be_encoded_becomes_an_explicit_failure(monkeypatch)
 
 @pytest.mark.parametrize("core_fraction", [0.0, 1.0])
 def test_busy_router_delays_creations_but_not_beyond_an_early_grant(monkeypatch, core_fraction):
-    cluster, create_request, delays_s = create_metro(16, 1), RequestJournal.create_request, []
+    cluster, create, delays_s = create_metro(16, 1), RequestJournal.create_request, []
 
     def record_delay(journal, work, record, max_delay_s, *arguments, **options):
         delays_s.append(max_delay_s)
-        return create_request(journal, work, record, max_delay_s, *arguments, **options)
+        return create(journal, work, record, max_delay_s, *arguments, **options)
 
     async def run_steps():
         await asyncio.sleep(2)
@@ -132,3 +134,15 @@ def test_busy_router_delays_creations_but_not_beyond_an_early_grant(monkeypatch,
     plain_s, keyed_s = delays_s
     assert (plain_s >= 0.05, keyed_s > 0.015) == (bool(core_fraction),) * 2
     assert keyed_s < 0.03
+
+
+@pytest.mark.parametrize("is_streaming", [True, False])
+def test_running_request_is_ticked_about_once_a_second(is_streaming):
+    request = create_request(output_tokens=400)
+    request = replace(request, row=replace(request.row, is_streaming=is_streaming))
+    tick = OwnedRequest.handle_tick
+    with patch.object(OwnedRequest, "handle_tick", autospec=True, side_effect=tick) as spy:
+        (record,) = run_requests(create_metro(16, 1), [request]).history.requests
+    call = record.calls[0]
+    assert call.result == "completed" and call.ended_at - call.started_at > 2
+    assert spy.call_count <= 5 + call.ended_at - call.started_at
