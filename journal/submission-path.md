@@ -100,3 +100,9 @@ Otherwise more routers would die with a generation that has no record.
 - *The first run's -6.8%.* The profile explains about half of that.
 
 ### What stands in the way
+
+The goal is missed. These changes add up to about 7% at 114 requests/s with keys, and 6% on a saturated core. **That is a sum of the rows above:** no run has compared all of them at once, and none was a whole metro.
+The last saturated runs, before the links' input was batched, took 3.16 to 3.21 ms, or about 315 requests/s. Responses and blocking calls were not timed on real processes.
+
+No line of these steps has over 2.2% of the time, and the largest is zstd's. The journal's calls are about a sixth of a router at 114/s, and each remaining kind keeps a promise:
+the stale read keeps a repeat from starting work, the batch precedes its grant, and the confirmation is the second replica's.
