@@ -167,7 +167,7 @@ A filter in the object store alone would make a restarted router depend on it. O
 ## The rules as built
 
 The hash of the tenant and the key selects three of the table's metros as its **voters**, whatever their weights. The metro that runs a request commits the key's
-**claim** with the record, and proposes it to two other voters during the prefill. A third is asked if they disagree or take 0.2 s. Each voter keeps the first claim that it gets. The request is acknowledged once two of them have its claim.
+**claim** with the record, and proposes it to two other voters during the prefill. A third is asked if they disagree, or take [longer than usual](slow-routers.md#keyed-calls) or 0.2 s. Each voter keeps the first claim that it gets. The request is acknowledged once two of them have its claim.
 Otherwise it is cancelled, unseen and unbilled. Its client attaches to the request that has won, or gets 503 if none has.
 
 | Case | Result |

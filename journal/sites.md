@@ -41,3 +41,21 @@ the fault, just before the adoption. A repeat now takes its request over if the 
 While the near site is down, every request takes the distant path, which is about 40 ms slower, and about 0.2 points more of them are late. So 5 minutes without it cost 1.3 s,
 of which 0.5 s at the start, with no cut and no SDK error. Only nearer sites would remove that. The site's return, with a snapshot for its replica, cost 0.1 s.
 On two cores the same return saturated the machine, and lost over 5 s.
+
+## What a site's loss still costs
+
+Each unclean stream of `site-loss.toml` was traced through its entry, its owners and its engine. A site's loss costs the requests that are between their arrival and their first token at its routers.
+
+| Streams | Why they are late | Change |
+|---|---|---|
+| Acknowledged, without a token; the site is killed | The election takes about 0.3 s, and the adoption a further 0.15 to 0.3 s | The adopter sends the home no probe if the entry has lost the owner too. 43, 51 and 57 unclean streams became 37, 44 and 58 (simulated at full size, three seeds) |
+| The same; the site is silent | The entry waits 1.4 s. Even 0.2 s would be too long for most, because the adoption follows | None |
+| Accepted, but not confirmed | Another router waited for the session's end | [K1962](bugs/K1962.md) |
+| Unanswered, without a key | They may be running, so they get 503 | None is possible without a second run |
+| Sent to a site that is already silent | The entry notices a round trip and 0.1 s after its next call | **Rejected** (commit dc24810c): notice that a link's chunks have stopped. It saved 0.01 s for each site, on two seeds at full size |
+| Prompts of 4,000 tokens at a distant router, without a fault | The path is 90 ms longer | [They prefer the near routers](slow-routers.md#the-weights) |
+
+The near site has about 60% of the traffic, and a request is exposed for about 0.35 s, so its loss costs about 0.2 s. A distant one costs about 0.1 s.
+The three losses then take 0.35 points of the scenario's 105 s. Prompts that no GPU can start in time take a further 0.13, which leaves nothing of the 0.5 points that the goal allows.
+
+**The duplicate generation** of the earlier runs is [P2's exception](peak-faults.md#on-20-cores) for a router that dies between an early grant and its write. Its home cannot tell that no record exists, so that remains.
