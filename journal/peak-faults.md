@@ -47,6 +47,28 @@ Links between homes and routers keep the host's choice of group, so the 5 ms of 
   `site-loss` silences the next site after 18 s, so its second event also loses the majority, for 1 to 6 s.
 - `long-site-loss` has not run at full size. Simulated at a quarter of the size, it lost 0.51 s, with no cut, SDK error or violation.
 
+## After tracing each miss
+
+These runs follow the changes of [slow-routers.md](slow-routers.md), [sites.md](sites.md#what-a-sites-loss-still-costs), [forwarding.md](forwarding.md#a-journal-that-has-just-stopped) and [standby.md](standby.md#a-machine-with-one-router).
+Each real figure is one run at a fifth of the size, on 7 to 14 unpinned cores of a busy machine, with every 40th outcome fetched again. One stream is then 0.017 s, and no router's core is a limit.
+The brackets count all unclean streams of the fault's period, because the baseline of so small a run is imprecise. No run had a violation.
+
+| Fault | Goal | Real | Simulated |
+|---|---|---|---|
+| A router is killed: one of five; the only one of its machine | 0.1 s, no SDK error | 0 s (0); 0 s (6). No error | |
+| A router's machine falls silent | Streams end within 3 s | 2.1 s, 43 streams cut | |
+| Fsyncs of 30 ms; of 100 ms | 0.2 s; 1 s | 0 s (1); 0.13 s (10). At 0.3 of the size: 0 s (1); 0.18 s (22) | |
+| A majority is killed; silent | 0.5 s | 0 s (8); 0.07 s (18) | 0.08 s; 0.23 s |
+| 40% of the homes lose their link for 4 s | No cut | Not run | 0.08 s, no cut |
+| The three sites | 0.2 s each, 99.5% clean | **0.20, 0.18 and 0.38 s; 99.05%. 0.43, 0.16 and 0.08 s; 99.12%.** On cores that were 79% busy: **1.19, 0.08 and 0 s; 97.47%.** No error | At full size: 0.19, 0.11 and 0.08 s; **99.46%** |
+| The near site is silent for 5 minutes | 0.4 s | Not run | **0.72 s,** most of it from the longer path. 99.63% clean, no error |
+| A busy metro's journal is down for 24 s | 97% on time | | 99.84, 99.81 and 99.87% of the whole run on three seeds, from 90.9%. No 429 ([K1564](bugs/K1564.md)) |
+
+In the first real `site-loss` run, two thirds of the unclean streams were not caught at a lost site. Most of those had prompts of over 4,000 tokens, for which 80 homes have few GPUs.
+In the slowest run, the journal committed nothing for about a second after the near site's kill.
+The slow disks' runs do not show the case of a compaction that is running when the disks become slow. With today's [batches of 10,000 keys](compaction.md#stalls-under-a-large-batch), that cost 4.5 s in the first table, so about one such fault in forty still misses its goal.
+The rolling restart needs its 1,200 links, and so did not run at this size.
+
 ## The journal in a spike
 
 [K951](bugs/K951.md) repeated with 240 homes and three routers on 20 cores, once the three replicas were confined to two cores that HAProxy also used.

@@ -20,7 +20,7 @@ A long prefill has about 100 ms of slack and a short one 400 ms, so the long one
 |---|---|---|
 | Real processes, 120 requests/s. One of three owners is stopped 80% of the time, for 40 ms on average. Only the lag's factor differs; one run each | 96.89% | 99.12% |
 | Simulated, seeds 1 and 2: seven metros of three routers. Three routers are paused 55% of the time, and all others 10%. With the next section's changes | 98.91, 98.90% | 99.49, 99.52% |
-| The same, without the lag's factor | | ABLATION |
+| The same, without the lag's factor | | 98.95, 98.84% |
 | Simulated `site-loss.toml` at a quarter of its size, seeds 1 and 2, where only the power matters | 99.40, 99.12% | 99.48, 99.33% |
 | Simulated with CPU time: three metros, one router at 30% of its speed, in a spike to 2.6 times the load. Keyed 503s in brackets | 83.4% (312) | 84.5% (231) |
 
@@ -34,10 +34,14 @@ The power costs the near site's loss more long prompts, and raised the median fi
 | The key's registrar, another router of the metro, held the commit for up to 250 ms ([K1961](bugs/K1961.md)) | After 50 ms the commit starts, without an early grant | 312 ms; under 200 ms |
 | The third voter was asked after 200 ms | It is asked after the time that a tenth of the router's elections exceed | 325 ms; under 280 ms |
 
+Together they lowered the 90th percentile of the seven metros' keyed acknowledgements from 254 and 260 ms to 235 and 241 ms, and gained no clean share that two seeds can show.
 The second change added 1% to the votes of the seven metros. Asking all three at once would add up to 50%.
 
 A marked retry is now granted only after its votes ([K1964](bugs/K1964.md)). It is late anyway, so that costs no clean stream.
 An entry waited up to 5.8 s for a repeat's answer, which gave all 18 unanswered calls of the three metros' run. It now waits 3.5 s. An archived key's five reads of the object store must therefore average under 0.6 s, instead of 1.1 s.
+
+A repeat of the three metros' run, with every other change of this release, had 106 unkeyed and 109 keyed unclean streams at the peak. At three times the peak, 5 keyed calls got 503, against 1,544.
+Its machines were far quieter, so it shows that keyed calls are no longer the slow ones there, and says nothing about the weights.
 
 ## What failed
 
