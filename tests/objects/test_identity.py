@@ -1,4 +1,5 @@
 import asyncio
+import itertools
 
 import pytest
 
@@ -36,6 +37,28 @@ async def test_routers_that_start_together_agree_on_a_new_store(journal):
     objects = MemoryObjectStore()
     stores = [VerifiedObjectStore(objects, journal, Runtime()) for _ in range(4)]
     assert await asyncio.gather(*(each.get_object("a") for each in stores)) == [None] * 4
+    assert list(objects.database.objects) == [IDENTITY_PATH]
+
+
+async def test_one_of_many_routers_checks_a_new_store(journal):
+    check_ids = set()
+
+    class SlowStore(MemoryObjectStore):
+        async def write_object(self, path, data, version):
+            check_ids.update(path.split("/")[1:-1])
+            await asyncio.sleep(0.001)
+            return await super().write_object(path, data, version)
+
+    objects = SlowStore()
+    stores = [VerifiedObjectStore(objects, journal, Runtime()) for _ in range(20)]
+    await asyncio.gather(*(each._create_identity() for each in stores))
+    assert len(check_ids) == 1
+
+
+async def test_lock_of_a_dead_router_only_delays_the_check(journal):
+    objects, times_s = MemoryObjectStore(), itertools.count(step=30.0)
+    await objects.create_object("checks/lock", b"dead")
+    await VerifiedObjectStore(objects, journal, Runtime(lambda: next(times_s))).get_object("a")
     assert list(objects.database.objects) == [IDENTITY_PATH]
 
 

@@ -33,6 +33,9 @@ VERIFICATION_INTERVAL_S = 10.0
 _RETRY_INTERVAL_S = 0.5
 _STOP_TIMEOUT_S = 1.0
 _IDENTITY_BYTES = 16
+_CHECK_LOCK_PATH = "checks/lock"
+_CHECK_LOCK_TIMEOUT_S = 15.0, 45.0
+"""The range of the time after which a router checks a new store although another has the lock."""
 
 _Arguments = TypeVarTuple("_Arguments")
 _T = TypeVar("_T")
@@ -196,9 +199,24 @@ class VerifiedObjectStore(ObjectStore):
         self._stop_count = expected
 
     async def _create_identity(self) -> StoredObject:
+        """Check a new store and give it an identity, or wait until another router has.
+
+        The lock only saves calls: a check makes over 300, and a fleet's routers start together.
+        """
         identity = self._runtime.generate_secret(_IDENTITY_BYTES).hex()
-        await check_atomicity(self._objects, identity)
-        await self._objects.create_object(IDENTITY_PATH, identity.encode())
+        timeout_at = self._runtime.get_time() + self._runtime.rng.uniform(*_CHECK_LOCK_TIMEOUT_S)
+        while (
+            not await self._objects.write_object(_CHECK_LOCK_PATH, identity.encode(), None)
+            and self._runtime.get_time() < timeout_at
+        ):
+            await asyncio.sleep(_RETRY_INTERVAL_S)
+            if stored := await self._objects.get_object(IDENTITY_PATH):
+                return stored
+        try:
+            await check_atomicity(self._objects, identity)
+            await self._objects.create_object(IDENTITY_PATH, identity.encode())
+        finally:
+            await self._objects.delete_object(_CHECK_LOCK_PATH)
         if not (stored := await self._objects.get_object(IDENTITY_PATH)):
             raise ObjectStoreUnavailableError(f"`{IDENTITY_PATH}` is absent after its creation")
         return stored
