@@ -359,11 +359,14 @@ class RemoteMetros:
                 continue
             addresses = self.list_addresses(metro)
             address = addresses[failure_counts[metro] % len(addresses)]
+            had_link = self._peers.has_link(address)
             if await self._fetch_addresses(metro, address):
                 due_times[metro] = get_time() + _DISCOVERY_INTERVAL_S
             else:
                 failure_counts[metro] += 1
                 due_times[metro] = get_time() + _DISCOVERY_RETRY_S
+            if not had_link:
+                self._peers.release_link(address)
 
     async def fetch_store_identities(self) -> dict[str, bytes]:
         """Ask one router of each of a few metros, and return the identities that are then known."""

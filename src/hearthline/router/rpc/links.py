@@ -165,6 +165,10 @@ class CallerLink:
     def is_silent(self) -> bool:
         return self._silent_tick_count >= _SUSPECT_TICK_COUNT
 
+    def expire_idle_timeout(self) -> None:
+        """Close the link at the next tick, unless it is in use by then."""
+        self.idle_tick_count = _IDLE_TICK_COUNT
+
     def handle_tick(self) -> None:
         self._unsent_tick_count += 1
         if self._input.has_grown():

@@ -168,6 +168,11 @@ class Peers:
         else:
             self._start_dial(address)
 
+    def release_link(self, address: str) -> None:
+        """End the idle timeout of a link that was dialled for one call."""
+        if caller := self._get_open_caller(address):
+            caller.expire_idle_timeout()
+
     def send_counters(self, address: str, counters: Counters) -> None:
         """Add `counters` to this tick's ping, or to the first one on a new link."""
         if caller := self._get_open_caller(address):
