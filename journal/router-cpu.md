@@ -198,3 +198,80 @@ Imports alone take 86 MB against 61: 13 MB more for the S3 client, 7 MB for prot
 A saturated loop, which never sleeps, still takes 2.2 ms for a stream of about 6 chunks, and each further chunk about 45 µs. So 26 chunks cost at least 3.1 ms at any load, and keys on half of the streams add about 1 ms.
 An entry, which places nothing and stores nothing, takes 3.0 ms. The interpreter is 63% of the time, and the largest line of Python source without I/O or compression has 1%.
 What is left to remove is a promise (the second replica, the key's checks, the prompt's record), the 100 ms chunks, or the interpreter.
+
+## After release 0.9.0: memory latency
+
+The goal was 600 requests/s on a saturated core, and less than the 6.3 ms that a request cost in a real metro. The machine is a shared VM on an AMD EPYC, with 1 MiB of L2 cache for each core.
+Other work kept most of its 32 cores busy, and moved whole runs by 20%. So every comparison is side by side, in `scripts/core-benchmark`. [submission-path.md](submission-path.md) covers the work that runs once for each request.
+
+### The account
+
+A temporary sampler recorded the Python stack, the bytecode and the native address on every 0.4 ms of the thread's CPU time. It added 5 to 20%.
+The first column is a router of `realistic.toml` at 1.9x at commit 0d35f1d9, with 138 requests/s, because the sampler had crashed two others. The second is a saturated core without keys, after the changes below.
+
+| µs for each request | Real metro | Saturated |
+|---|---|---|
+| Writes to clients, about 8 | 510 | 180 |
+| Writes to links, with encryption | 330 | 110 |
+| Reading polled links; decrypting and decoding all links | 380 | 150 |
+| Dispatching messages, reports and `Cached`; checking and rendering chunks | 420 | 220 |
+| The event loop, its reads and its timers | 460 | 200 |
+| Ticks, the choice of polled links, and polls of acknowledgements | 190 | 110 |
+| **For each message, link or second** | **2,290** | **970** |
+| Once for each request: parsing, admission, search, keys, journal and billing | 4,400 | 2,450 |
+| Of the total, the interpreter; the kernel and libc | 64%; 21% | 69%; 16% |
+
+The real metro's request took 16 reads, 20 writes and one wake-up. At 60 requests/s, one makes about 1,750 Python calls, of some 750 functions.
+
+**A real metro costs twice as much as a saturated core because of its keys and its small batches.** With half of the requests keyed, the benchmark took 5.8 ms at 114 requests/s, 4.2 at 200 and 3.7 saturated, against about 3 without keys.
+Other routers' announcements and calls add little. The cost of a step depends on the time since it last ran, whether or not the router has slept:
+
+| Time since `rebuild_request` last ran | At once | 0.5 ms | 1 ms | 2 ms | 4 ms | 8 ms or more |
+|---|---|---|---|---|---|---|
+| Median, µs | 8 | 14 | 20 | 30 | 40 | 48 |
+
+At 114 requests/s, nearly every step is in the last column. Most of the evaluation loop's hottest instructions load an object or raise its reference count.
+A dependent load from 32,768 random pages took 479 ns, and 196 ns on huge pages.
+
+### Kept
+
+| Change, by itself | Router's CPU | Cost |
+|---|---|---|
+| A router above a quarter of its core collapses its heap into huge pages | -10% in a prototype at 114/s; -6% over 80 s at 150/s | Each new 2 MiB takes 8 to 25 ms on this VM, probably for the host's page faults. That is paced to 5% of the time. 2 MB more are resident |
+| The streams of a link share a flush phase, instead of 64 consecutive grants | -2% and 14% fewer reads, at 114/s on 80 homes | An agent sends a frame up to 12 ms early |
+| While the loop lags by 5 ms, the links' input, the links' output and the clients' output each run for a whole iteration | -1.5% saturated | See the next row |
+| That, with admission and the first search round as steps of their own | -4.5 and -7.5% saturated | A first token comes 20 to 36 ms later there, and a busy reply up to two iterations later |
+| A TLS read allocates its record's size instead of 16 KiB | Not measured. All allocations inside TLS reads were 0.5% | |
+
+Huge pages were rejected three times above, for 1 to 5% on a Xeon. Here they gain more, and only pages that are nearly resident are collapsed, so memory that was returned stays free.
+A shared phase pays because each router now prefers [its own homes](placement.md), so a link carries about seven streams.
+The simulator never batches, except in one test: it has no caches, so it would show the delay without the gain.
+
+FINAL
+
+### Not kept
+
+| Change | Router's CPU | Why not |
+|---|---|---|
+| Huge pages from the start, by a preloaded allocator; also for `malloc`; also for the interpreter's code | -7%; -8 and -12%; no further gain | It needs C. It is the upper bound |
+| Collapsing only what the imports have allocated; that and a reserve of 60 MB | -5%; -12% | The reserve has no pauses, but costs every start 0.5 s and 27 MB |
+| Contiguous arenas for the imports, 12 MB of which lie between libraries on small pages | +3% | |
+| Batched input and output at any load | +5% at 114/s, +3% at 230/s | A batch of one only adds an iteration |
+| Also delivering a batch's messages by type, with `Finish` as a step of its own | -3% more, saturated | One run. A link's close could overtake its `Finish` |
+| A lag target of 40 ms instead of 15, which doubles the batches to 9 to 13 calls | -7%; with batching -12% | First tokens come 70 ms later, and so do busy replies |
+| Holding a watched link's chunks and `Finish` until the next poll | 0% | |
+| No polling | 0% on 80 homes | Those links are now mostly watched. The run lacked the 320 idle links, and a metro with one router still spreads its streams, so polling stays |
+
+### Wrong guesses
+
+- *A real metro has work that the benchmark lacks.* It has the same work, in smaller batches.
+- *Writes are slow because they are interleaved.* In a batch, a write to a client still takes 24 µs. Most of that is loopback's receiving side and the wake-up of the client's process.
+- *A saturated loop runs warm.* An iteration has five calls, and each ran for 1 ms before the next began.
+- *Ranking GPUs is cold code.* Three rankings in a row took 208, 143 and 125 µs, because each reads other GPUs' objects.
+
+### The roofline, and what stands in the way
+
+With an interpreter that costs nothing, a saturated request would take 31% of its 2.85 ms, which allows about 1,100 requests/s. For 600, the interpreter's 2.0 ms must fall to 0.8.
+All work for messages, links and seconds is 28% of the request, so even without any of it a core would serve under 500. Of that work, about half is system calls and OpenSSL.
+Warm code would be up to six times faster, but a batch is bounded by the lag that admission allows, and a request's objects are cold in any batch.
+At a metro's load there is no batch to form without delaying first tokens. And below 70% of its core a router spends what it saves on more frequent chunks.
