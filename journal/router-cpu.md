@@ -247,7 +247,23 @@ Huge pages were rejected three times above, for 1 to 5% on a Xeon. Here they gai
 A shared phase pays because each router now prefers [its own homes](placement.md), so a link carries about seven streams.
 The simulator never batches, except in one test: it has no caches, so it would show the delay without the gain.
 
-FINAL
+### The sum
+
+Each run had three routers side by side, for 22 s with a new seed. The last is commit b1f87a53, and the middle one is that commit without huge pages, batches and shared phases.
+The middle one failed in three earlier runs, for an error in the patch that removes them.
+
+| | Commit 0d35f1d9 | Without these changes | With them |
+|---|---|---|---|
+| Served a second by a saturated core, of 450 | 243, 277, 267 | 274, 314, 292 | 309, 382, 366 |
+| The three earlier runs | 267, 282, 262 | | 373, 380, 356 |
+| ms at 114/s, half keyed, on 80 homes, with `chunk_interval_ms = 250` | 5.56, 6.09, 5.69 | 5.36, 5.63, 5.52 | 5.14, 5.35, 5.26 |
+| The three earlier runs | 5.91, 6.00, 5.96 | | 5.36, 5.42, 5.39 |
+
+So these changes save 10 to 19% on a saturated core, but only 4 to 5% at a metro's load. At 60/s with 100 ms chunks they saved 5% in one run, and the shared phase by itself nothing, although it removed 14% of the reads.
+The median first token at 114/s is 50 ms later than at commit 0d35f1d9, with or without them.
+
+**An entry has become more expensive since release 0.9.0.** In one run of `scripts/forwarding-benchmark --metros 1 --requests-per-s 70` beside that release, both with the sampler, it took 5.42 ms against 4.95, and with keys 6.53 against 5.18. The owner was equal.
+Of that, 0.13 ms is the measurement of each call's CPU time, 0.07 the checks of its headers, and about 0.18 the collapse of its heap, most of it once. The rest is mostly votes on keys, which this entry now casts, and their commits.
 
 ### Not kept
 
@@ -271,7 +287,7 @@ FINAL
 
 ### The roofline, and what stands in the way
 
-With an interpreter that costs nothing, a saturated request would take 31% of its 2.85 ms, which allows about 1,100 requests/s. For 600, the interpreter's 2.0 ms must fall to 0.8.
-All work for messages, links and seconds is 28% of the request, so even without any of it a core would serve under 500. Of that work, about half is system calls and OpenSSL.
+With an interpreter that costs nothing, a saturated request would take 31% of its 2.7 ms, which allows about 1,200 requests/s. For 600, the interpreter's 1.9 ms must fall to 0.8.
+All work for messages, links and seconds is 28% of the request, so even without any of it a core would serve about 510. Of that work, about half is system calls and OpenSSL.
 Warm code would be up to six times faster, but a batch is bounded by the lag that admission allows, and a request's objects are cold in any batch.
-At a metro's load there is no batch to form without delaying first tokens. And below 70% of its core a router spends what it saves on more frequent chunks.
+At a metro's load there is no batch to form without delaying first tokens. And down to half of its core, a router spends what it saves on more frequent chunks.
