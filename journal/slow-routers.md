@@ -18,7 +18,7 @@ A long prefill has about 100 ms of slack and a short one 400 ms, so the long one
 
 | Clean share | Before | After |
 |---|---|---|
-| Real processes, 120 requests/s. One of three owners is stopped 80% of the time, for 40 ms on average. Only the lag's factor differs; one run each | 96.89% | 99.12% |
+| Real processes, 120 requests/s. One of three owners is stopped 80% of the time, for 40 ms on average. Only the lag's factor differs; three seeds, alternating | 96.89, 98.28, 98.32% | 99.12, 99.78, 99.90% |
 | Simulated, seeds 1 and 2: seven metros of three routers. Three routers are paused 55% of the time, and all others 10%. With the next section's changes | 98.91, 98.90% | 99.49, 99.52% |
 | The same, without the lag's factor | | 98.95, 98.84% |
 | Simulated `site-loss.toml` at a quarter of its size, seeds 1 and 2, where only the power matters | 99.40, 99.12% | 99.48, 99.33% |

@@ -64,4 +64,6 @@ in the last slot of its shared table. An older standby ignores that slot, and SI
 | The other machine's public API, verified by name | Rejected. Its certificate may name only the fleet's shared URL, or come from a private authority |
 | **The same, with the certificate's hash from `generate`** | Chosen. Until a renewed certificate is pushed to all machines, the others skip that one |
 
+The first version read a single replay, and so hung if the other machine failed too ([K1966](bugs/K1966.md)). Now any number of replays can follow each other, each checked against all that the client has.
+
 The other machine sees an ordinary call by ID with the client's key. So it refuses a key that was revoked during the stream, and that stream still waits for a router of its own machine.

@@ -14,6 +14,7 @@ import pytest
 from aiohttp import web
 from aiohttp.test_utils import TestServer
 
+from hearthline.standby import resumption
 from hearthline.standby.resumption import Resumption
 from hearthline.standby.table import (
     MAX_PEER_COUNT,
@@ -159,3 +160,36 @@ async def test_stream_whose_key_a_peer_refuses_waits_for_a_router_of_the_machine
         peers = [Peer(f"127.0.0.1:{server.port}")]
         result = await resume_stream(FRAMES[:5], respond_locally, peers=peers)
     assert result == (b"".join(FRAMES[5:]), True)
+
+
+@pytest.mark.parametrize("is_silent", [False, True])
+async def test_stream_continues_from_another_replay_if_one_stops_within_a_frame(
+    monkeypatch, is_silent
+):
+    """K1966."""
+    monkeypatch.setattr(resumption, "_READ_TIMEOUT_S", 0.5)
+    monkeypatch.setattr(resumption, "_MIN_RETRY_DELAY_S", 0)
+    frame_counts = [20, 2, 10]
+
+    async def respond(request):
+        if not frame_counts:
+            return await create_replay(FRAMES)(request)
+        count = frame_counts.pop()
+        response = await create_replay([*FRAMES[:count], COMMENT, FRAMES[count][:7]])(request)
+        await asyncio.sleep(5 * is_silent)
+        request.transport.abort()
+        return response
+
+    assert await resume_stream(FRAMES[:5], respond) == (b"".join(FRAMES[5:]), True)
+
+
+async def test_second_replay_must_begin_with_the_frames_of_the_first():
+    replays = [[*FRAMES[:8], b"data: other\n\n", *FRAMES[9:]], FRAMES[:10]]
+
+    async def respond(request):
+        response = await create_replay(replays.pop())(request)
+        request.transport.abort()
+        return response
+
+    body, _ = await resume_stream(FRAMES[:5], respond)
+    assert body.removeprefix(b"".join(FRAMES[5:10])).startswith(b'data: {"error"')

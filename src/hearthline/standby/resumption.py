@@ -2,10 +2,11 @@
 
 import asyncio
 import contextlib
+import itertools
 import logging
 import socket
 import zlib
-from collections.abc import AsyncIterator, Callable, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from http import HTTPStatus
 from typing import TypeVar
 
@@ -18,7 +19,10 @@ RESUME_TIMEOUT_S = 30.0
 """The limit on the search for a replay. Until then the client gets comments."""
 
 _KEEP_ALIVE_INTERVAL_S = 5.0
+_CONNECT_TIMEOUT_S = 2.0
 _REPLY_TIMEOUT_S = 5.0
+_READ_TIMEOUT_S = 12.0
+"""A router sends a comment at least every 10 s."""
 _WRITE_TIMEOUT_S = 30.0
 _MIN_RETRY_DELAY_S = 0.05
 _MAX_RETRY_DELAY_S = 0.5
@@ -77,9 +81,11 @@ class Resumption:
         self._session = session
         self._list_routers = list_routers
         self._call = call
-        self._checkpoint = checkpoint
+        self._position = checkpoint.frame_bytes, checkpoint.frame_crc
+        """The length and the CRC of the frames that the client has, without comments."""
+        self._has_output = bool(checkpoint.attempt)
         self._attempt = checkpoint.attempt or call.attempt
-        self._is_relaying = False
+        self._has_ended = False
 
     async def run(self, client: socket.socket) -> None:
         """Close `client` at the stream's end, or after an error event if no replay continues it."""
@@ -89,7 +95,7 @@ class Resumption:
         tasks = [relay, client_input]
         try:
             while not any(task.done() for task in tasks):
-                if not self._is_relaying:
+                if not self._has_ended:
                     _write_chunk(writer, b": keep-alive" + _FRAME_END)
                 await asyncio.wait(
                     tasks, timeout=_KEEP_ALIVE_INTERVAL_S, return_when=asyncio.FIRST_COMPLETED
@@ -105,55 +111,77 @@ class Resumption:
             _logger.warning("stream not resumed", extra=fields)
 
     async def _relay_stream(self, writer: asyncio.StreamWriter) -> None:
-        """Relay the replay to the client.
+        """Relay one replay after another, because the machine that sends one can fail too."""
+        try:
+            async with asyncio.timeout(RESUME_TIMEOUT_S) as timeout:
+                for retry_count in itertools.count():
+                    if await self._try_replay(writer, retry_count, timeout):
+                        break
+                    await asyncio.sleep(min(_MAX_RETRY_DELAY_S, _MIN_RETRY_DELAY_S * retry_count))
+        except (_ResumeError, TimeoutError) as error:
+            fields = error.fields if isinstance(error, _ResumeError) else _CUT_ERROR
+            _logger.warning("stream not resumed", extra={"error": str(error) or "timeout"})
+            _write_chunk(writer, self._render_error(fields))
+        self._has_ended = True
+        writer.write(b"0\r\n\r\n")
+        writer.close()
+        await asyncio.wait_for(writer.wait_closed(), _WRITE_TIMEOUT_S)
 
-        The socket of the replay is held too, so this one outlasts a second router's death.
+    async def _try_replay(
+        self, writer: asyncio.StreamWriter, retry_count: int, timeout: asyncio.Timeout
+    ) -> bool:
+        """Return whether the next source has ended the stream."""
+        if not (sources := self._rank_sources()):
+            return False
+        peer, secret = sources[retry_count % len(sources)]
+        # A load balancer's own errors are not JSON.
+        with contextlib.suppress(aiohttp.ClientError, TimeoutError, msgspec.DecodeError):
+            async with asyncio.timeout(_REPLY_TIMEOUT_S):
+                response = await self._send_call(peer, secret)
+            async with response:
+                if response.status == HTTPStatus.OK:
+                    await self._relay_frames(response.content, writer, timeout)
+                    return True
+                # Only a router of this machine continues the stream of a revoked key.
+                if secret or response.status not in _KEY_STATUSES:
+                    self._handle_error(await response.read())
+        return False
+
+    async def _relay_frames(
+        self, replay: aiohttp.StreamReader, writer: asyncio.StreamWriter, timeout: asyncio.Timeout
+    ) -> None:
+        """Relay what follows the checkpoint, and advance that. Each write restarts `timeout`.
+
+        Only whole frames are relayed, so that another replay can continue after any write.
         """
-        async with contextlib.AsyncExitStack() as stack:
-            try:
-                async with asyncio.timeout(RESUME_TIMEOUT_S):
-                    response, pending = await self._open_replay(stack)
-            except (_ResumeError, TimeoutError) as error:
-                fields = error.fields if isinstance(error, _ResumeError) else _CUT_ERROR
-                _logger.warning("stream not resumed", extra={"error": str(error) or "timeout"})
-                self._is_relaying = True
-                _write_chunk(writer, self._render_error(fields))
-            else:
-                self._is_relaying = True
-                _write_chunk(writer, pending)
-                async for data in response.content.iter_any():
-                    _write_chunk(writer, data)
-                    await asyncio.wait_for(writer.drain(), _WRITE_TIMEOUT_S)
-            writer.write(b"0\r\n\r\n")
-            writer.close()
-            await asyncio.wait_for(writer.wait_closed(), _WRITE_TIMEOUT_S)
+        pending, position = bytearray(), (0, 0)
+        async for data in replay.iter_any():
+            pending += data
+            new_frames = list[bytes]()
+            for frame in _take_frames(pending):
+                if self._has_reached_checkpoint(position):
+                    new_frames.append(frame)
+                if not frame.startswith(b":"):
+                    position = position[0] + len(frame), zlib.crc32(frame, position[1])
+                if new_frames:
+                    self._position = position
+            if new_frames:
+                _write_chunk(writer, b"".join(new_frames))
+                timeout.reschedule(None)
+                await _drain_writer(writer)
+                timeout.reschedule(asyncio.get_running_loop().time() + RESUME_TIMEOUT_S)
+        if position != self._position:
+            raise _ResumeError("the replay differs from what the client has")
 
-    async def _open_replay(
-        self, stack: contextlib.AsyncExitStack
-    ) -> tuple[aiohttp.ClientResponse, bytes]:
-        """Return a replay that has passed the checkpoint, and what has been read beyond that."""
-        retry_count = 0
-        while True:
-            if sources := self._rank_sources():
-                peer, secret = sources[retry_count % len(sources)]
-                # A load balancer's own errors are not JSON.
-                with contextlib.suppress(aiohttp.ClientError, TimeoutError, msgspec.DecodeError):
-                    async with asyncio.timeout(_REPLY_TIMEOUT_S):
-                        response = await self._send_call(peer, secret)
-                    await stack.enter_async_context(response)
-                    if response.status == HTTPStatus.OK:
-                        return response, await self._skip_sent_frames(response.content.iter_any())
-                    # Only a router of this machine continues the stream of a revoked key.
-                    if secret or response.status not in _KEY_STATUSES:
-                        self._handle_error(await response.read())
-                await stack.aclose()
-            await asyncio.sleep(min(_MAX_RETRY_DELAY_S, _MIN_RETRY_DELAY_S * retry_count))
-            retry_count += 1
+    def _has_reached_checkpoint(self, position: tuple[int, int]) -> bool:
+        if position[0] >= self._position[0] and position != self._position:
+            raise _ResumeError("the replay differs from what the client has")
+        return position == self._position
 
     def _rank_sources(self) -> list[tuple[Peer, bytes | None]]:
         """Return the machine's routers with their secrets, and then the other machines."""
         routers = [(Peer(address), secret) for address, secret in self._list_routers()]
-        crc = self._checkpoint.frame_crc  # Spreads the streams.
+        crc = zlib.crc32(self._call.path.encode())  # Spreads the streams.
         return [*_rotate_items(routers, crc), *((p, None) for p in _rotate_items(self._peers, crc))]
 
     async def _send_call(self, peer: Peer, secret: bytes | None) -> aiohttp.ClientResponse:
@@ -167,12 +195,15 @@ class Resumption:
             params=query,
             headers=headers,
             allow_redirects=False,
+            timeout=aiohttp.ClientTimeout(
+                sock_connect=_CONNECT_TIMEOUT_S, sock_read=_READ_TIMEOUT_S
+            ),
             ssl=aiohttp.Fingerprint(bytes.fromhex(digest)) if digest else True,
         )
 
     def _handle_error(self, body: bytes) -> None:
         error = msgspec.json.decode(body, type=_ErrorBody).error
-        if error.next_attempt and self._call.is_fresh and not self._checkpoint.attempt:
+        if error.next_attempt and self._call.is_fresh and not self._has_output:
             self._attempt = error.next_attempt
         elif not error.is_transient:
             raise _ResumeError(
@@ -187,21 +218,23 @@ class Resumption:
         event = {"type": "error", **fields, "error": error}
         return b"event: error\ndata: %b%b" % (msgspec.json.encode(event), _FRAME_END)
 
-    async def _skip_sent_frames(self, replay: AsyncIterator[bytes]) -> bytes:
-        pending, byte_count, crc = bytearray(), 0, 0
-        while byte_count < self._checkpoint.frame_bytes:
-            if (end := pending.find(_FRAME_END)) < 0:
-                if (data := await anext(replay, None)) is None:
-                    break
-                pending += data
-                continue
-            frame = pending[: end + len(_FRAME_END)]
-            del pending[: len(frame)]
-            if not frame.startswith(b":"):
-                byte_count, crc = byte_count + len(frame), zlib.crc32(frame, crc)
-        if (byte_count, crc) != (self._checkpoint.frame_bytes, self._checkpoint.frame_crc):
-            raise _ResumeError("the replay differs from what the client has")
-        return bytes(pending)
+
+def _take_frames(pending: bytearray) -> Iterator[bytes]:
+    while (end := pending.find(_FRAME_END)) >= 0:
+        frame = bytes(pending[: end + len(_FRAME_END)])
+        del pending[: len(frame)]
+        yield frame
+
+
+async def _drain_writer(writer: asyncio.StreamWriter) -> None:
+    """Raise `ConnectionError` for a client that does not read, which no other replay can help."""
+    try:
+        async with asyncio.timeout(_WRITE_TIMEOUT_S):
+            await writer.drain()
+    except TimeoutError:
+        raise ConnectionAbortedError(
+            f"the client read nothing for {_WRITE_TIMEOUT_S:g} s"
+        ) from None
 
 
 def _rotate_items(items: Sequence[_T], offset: int) -> list[_T]:

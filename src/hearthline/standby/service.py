@@ -30,9 +30,9 @@ from hearthline.standby.table import (
 )
 
 _MAX_PACKET_BYTES = 512
-_CONNECT_TIMEOUT_S = 2.0
 _BYTES_ACKED = struct.Struct("120xQ")
 """The position of `tcpi_bytes_acked` in Linux's `struct tcp_info`."""
+_KEEP_ALIVE_OPTIONS = {socket.TCP_KEEPIDLE: 1, socket.TCP_KEEPINTVL: 1, socket.TCP_KEEPCNT: 2}
 _QUEUE_BYTES = struct.Struct("i")
 _NO_RESET_ON_CLOSE = struct.pack("ii", 0, 0)
 
@@ -130,9 +130,12 @@ class Standby:
 
 async def serve_standby(socket_path: Path) -> None:
     """Serve until a signal. SIGTERM then waits for the resumed streams, or for a second signal."""
-    stop_signals, connector = watch_stop_signals(), aiohttp.TCPConnector(limit=0, force_close=True)
+    stop_signals = watch_stop_signals()
+    connector = aiohttp.TCPConnector(
+        limit=0, force_close=True, socket_factory=_create_replay_socket
+    )
     async with aiohttp.ClientSession(
-        connector=connector, timeout=aiohttp.ClientTimeout(sock_connect=_CONNECT_TIMEOUT_S)
+        connector=connector, timeout=aiohttp.ClientTimeout()
     ) as session:
         standby = Standby(session)
         with _open_listener(socket_path) as listener:
@@ -146,6 +149,15 @@ async def serve_standby(socket_path: Path) -> None:
             acceptor.cancel()
             heartbeats.cancel()
             await asyncio.wait([acceptor, heartbeats])
+
+
+def _create_replay_socket(address: aiohttp.AddrInfoType) -> socket.socket:
+    """Return a socket that fails 3 s after the other machine has gone silent."""
+    connection = socket.socket(*address[:3])
+    connection.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+    for option, value in _KEEP_ALIVE_OPTIONS.items():
+        connection.setsockopt(socket.IPPROTO_TCP, option, value)
+    return connection
 
 
 def _read_trailer(router: _Router) -> None:
