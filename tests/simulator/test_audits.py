@@ -308,11 +308,11 @@ def test_homes_with_other_answers_serve_only_with_their_versions_canaries(
     updated_ids = [f"{METRO}-node-{index}" for index in range(3)]
     create_agent = SimulatedAgent.__init__
 
-    def create_updated_agent(self, fabric, config, home, probes):
+    def create_updated_agent(self, fabric, config, *arguments):
         if config.node_id in updated_ids:
             engines = tuple(replace(engine, model_version="v2") for engine in config.engines)
             config = replace(config, engines=engines)
-        create_agent(self, fabric, config, home, probes)
+        create_agent(self, fabric, config, *arguments)
 
     monkeypatch.setattr(SimulatedAgent, "__init__", create_updated_agent)
     cluster = create_cluster(audits=True, metros=(Metro(METRO, nodes=8, routers=1),))
