@@ -19,7 +19,7 @@ In the other two it asked every usable GPU: two engines were restarting, and the
 In the two traced ones, no GPU was idle: each was restarting, isolating a suspect, behind with its prefills, or without an unreserved slot.
 
 **Test:** `tests/simulator/test_blame.py::test_request_waits_for_a_briefly_isolated_gpu_beside_full_small_ones` covers the fixed part. `test_no_other_request_is_refused_after_engine_crashes` shows the open part, which 3 of 40 runs had in the latest scan.
-In a traced one, three GPUs were full, three were isolating suspects, and two engines were restarting. [K1040](K1040.md) was a different cause of such refusals.
+In a traced one, three GPUs were full, three were isolating suspects, and two engines were restarting. [K1040](K1040.md) and [K1950](K1950.md) were other causes of such refusals.
 
 **Failed attempts:** Reporting both kinds of isolation, and pricing such a GPU as full: 16 of 400 runs failed.
 Adding the likeliest GPU to the last round: 11 of 400, without the two traced idle cases. It adds a hold to every failing search, and its effect on an overload was not measured.

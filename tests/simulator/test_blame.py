@@ -89,6 +89,22 @@ def test_request_waits_for_a_briefly_isolated_gpu_beside_full_small_ones(monkeyp
     assert {get_status(record) for record in run.history.requests} == {"completed"}
 
 
+@pytest.mark.parametrize("usable_index", range(4))
+def test_request_takes_a_reserved_slot_while_the_other_gpus_are_isolated(monkeypatch, usable_index):
+    gpu_class = GpuClass("test", 1.0, 4, 8000, 40, 0.05, 50, 10)
+    cluster = create_cluster(gpu_classes=(gpu_class,), metros=(Metro(METRO, nodes=4, routers=1),))
+    has_capacity = SlotLedger._has_capacity
+
+    def check_isolation(ledger, reservation, now):
+        is_usable = ledger is list(cluster.agents.values())[usable_index].agent.ledger
+        return is_usable and has_capacity(ledger, reservation, now)
+
+    monkeypatch.setattr(SlotLedger, "_has_capacity", check_isolation)
+    requests = [create_request(index, 1000 * index, 200, 400) for index in range(4)]
+    run = run_requests(cluster, requests)
+    assert {get_status(record) for record in run.history.requests} == {"completed"}
+
+
 def create_crashing_cluster(monkeypatch, node_count, router_count, crash_delay_s):
     cluster = create_cluster(metros=(Metro(METRO, nodes=node_count, routers=router_count),))
 

@@ -196,6 +196,14 @@ class CostModel:
             kept_slots, gpu_fraction = min(kept_slots, gpu.state.allowed_slots - 1), 0.0
         return max(0, kept_slots), gpu.reserve_rank < gpu_fraction
 
+    def waive_slot_reserve(self) -> None:
+        """Allow the local reserved slots, if the metro's occupancy is low.
+
+        The regular rounds have then failed on brief isolation or holds, which end with free slots.
+        """
+        if self._occupancy < _MAX_EXEMPT_OCCUPANCY:
+            self._slot_reserve_fraction = 0.0
+
     def _is_underused(self, gpu: Gpu) -> bool:
         state = gpu.state
         is_half_free = (

@@ -279,6 +279,8 @@ class Search:
             return False
         excluded = {*self._pending, self._offer.gpu} if self._offer else self._pending
         pending_count, rng = len(self._pending), self._environment.rng
+        if self._round_count == parameters.ROUND_COUNT and not (self._offer or self._queue_s):
+            self._costs.waive_slot_reserve()
         self._round_count = min(self._round_count + 1, parameters.ROUND_COUNT)
         self._contention = 0
         costs = self._costs.choose_gpus(excluded, self._round_count, now, rng)
