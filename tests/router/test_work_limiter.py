@@ -1,5 +1,7 @@
 """Shedding by a router whose event loop is saturated."""
 
+from collections import Counter
+
 import pytest
 
 from hearthline.router.admission.saturation import WorkLimiter
@@ -14,7 +16,7 @@ def test_saturated_router_keeps_shedding_while_it_admits_nothing(is_journal_down
         if limiter.is_limited(tenant, 1.0, 0, now):
             limited_count += now >= 25
             continue
-        limiter.unparsed_work += 1
+        limiter.record_headers(tenant, 1, 1.0)
         if now < 5 or not is_journal_down:
             limiter.record_work(tenant, 1, 1.0, now)
     assert limited_count > 1000
@@ -30,3 +32,19 @@ def test_floor_returns_soon_after_a_stall_of_an_idle_core(core_fraction, is_limi
         result = limiter.is_limited("tenant", 1.0, 19, now)
         limiter.record_work("tenant", 1, 1.0, now)
     assert result == is_limited
+
+
+def test_bodies_that_never_reach_admission_limit_only_their_own_tenant():
+    """K1901. A flood of invalid bodies saturates the core, beside 10 valid requests a second."""
+    limiter, limited_counts = WorkLimiter(lambda now: (10.0, 0.0)), Counter()
+    for index in range(10_000):
+        now, tenant = index / 2000, "invalid" if index % 200 else "light"
+        if limiter.is_limited(tenant, 1.0, 2, now):
+            limited_counts[tenant] += 1
+            continue
+        limiter.record_headers(tenant, 1, 1.0)
+        if tenant == "light":
+            limiter.record_body(tenant)
+            limiter.record_work(tenant, 1, 1.0, now)
+    assert limited_counts["light"] == 0
+    assert limited_counts["invalid"] > 5000

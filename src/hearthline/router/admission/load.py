@@ -110,18 +110,14 @@ class LoadControl:
             return self._refuse_for_share(tenant, model, now, is_retry=is_retry)
         if failure := self._check_work(limiter, tenant, work, now, is_retry=is_retry):
             return failure
-        limiter.unparsed_work += work
+        limiter.record_headers(tenant, work, self._get_weight(tenant))
         return None
 
     def record_body(self, tenant: str, model: str, now: float, *, is_flex: bool) -> None:
-        # The bodies whose headers one iteration of the event loop has read are parsed together.
-        self._limiter.unparsed_work = self._entry_limiter.unparsed_work = 0
+        self._limiter.record_body(tenant)
+        self._entry_limiter.record_body(tenant)
         if is_flex or self._full_models.get(tenant, model) != model:
             self._other_work_times[tenant] = now
-
-    def record_refused_body(self, byte_count: int, now: float) -> None:
-        self._limiter.record_refused_work(work := compute_work(byte_count), now)
-        self._entry_limiter.record_refused_work(work, now)
 
     def check_request(
         self, pool: Pool, demand: Demand, byte_count: int, now: float, *, is_retry: bool
@@ -137,12 +133,10 @@ class LoadControl:
             work, weight = compute_work(byte_count), self._get_weight(tenant)
             self._limiter.record_work(tenant, work, weight, now)
             self._entry_limiter.record_work(tenant, work, weight, now)
-            return None
-        self.record_refused_body(byte_count, now)
         return failure
 
     def start_forwarding(self, tenant: str, work: int, now: float) -> None:
-        self._entry_limiter.unparsed_work = 0
+        self._entry_limiter.record_body(tenant)
         if work:
             self._entry_limiter.record_work(tenant, work, self._get_weight(tenant), now)
         self._allocations.starting_work.add_amount(tenant, work)

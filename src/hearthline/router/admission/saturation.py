@@ -104,8 +104,15 @@ class WorkLimiter:
         """`get_lag_ratios` returns the loop's and the commits' lags, divided by their targets."""
         self.is_lagging = False
         """True from a lag above `_START_LAG_RATIO` until the limit is out of reach again."""
-        self.unparsed_work = 0
+        self._unparsed_work = 0
         """Admitted by its headers. Bodies may never arrive, so every update forgets it."""
+        self._pending_work: dict[str, tuple[int, float]] = {}
+        """The same by tenant, with its weight."""
+        self._overdue_work: dict[str, tuple[int, float]] = {}
+        """What was pending at the last update. The next one records it as its tenant's work.
+
+        Bodies that are refused before admission can saturate the core too.
+        """
         self.shedding = Shedding()
         self._is_active = False
         self._limit = math.inf
@@ -125,7 +132,6 @@ class WorkLimiter:
         self._mean_level = 0.0
         """Weighted by recent work."""
         self._total_rate = DecayingSum(_RATE_TIME_CONSTANT_S)
-        self._refused_rate = DecayingSum(_RATE_TIME_CONSTANT_S)
         self._updated_at = -math.inf
 
     def is_limited(self, tenant: str, weight: float, starting_work: int, now: float) -> bool:
@@ -137,7 +143,7 @@ class WorkLimiter:
             self._peak_work = starting_work
         if now >= self._updated_at + _UPDATE_INTERVAL_S:
             self._update_limit(now)
-        work = starting_work + self.unparsed_work
+        work = starting_work + self._unparsed_work
         min_limit = self._floor_scale * parameters.MIN_STARTING_WORK
         limit = self._limit if self._is_active and work >= min_limit else math.inf
         # Before any lag shows, many tenants together may start little more than one alone.
@@ -151,9 +157,16 @@ class WorkLimiter:
         """Return the tenant's rate of work per unit of weight, with one more small request."""
         return self._levels.get_value(tenant, now) + 1 / weight
 
-    def record_refused_work(self, work: float, now: float) -> None:
-        """Count a body that was parsed for a refusal. Such work alone can saturate the core."""
-        self._refused_rate.add_amount(work, now)
+    def record_headers(self, tenant: str, work: int, weight: float) -> None:
+        """Note a call that its headers have admitted."""
+        self._unparsed_work += work
+        self._pending_work[tenant] = self._pending_work.get(tenant, (0, 0))[0] + work, weight
+
+    def record_body(self, tenant: str) -> None:
+        """Note that a call has reached admission. One iteration parses its bodies together."""
+        self._unparsed_work = 0
+        self._pending_work.pop(tenant, None)
+        self._overdue_work.pop(tenant, None)
 
     def record_work(self, tenant: str, work: float, weight: float, now: float) -> None:
         level = self._levels.add_amount(tenant, work / weight, now)
@@ -182,7 +195,9 @@ class WorkLimiter:
         limit = max(limit, scale * parameters.MIN_STARTING_WORK)
         self._limit = limit if self.is_lagging else math.inf
         # Little work does not saturate a core, so refusing some would not reduce the lag.
-        refused_rate = self._refused_rate.add_amount(self.unparsed_work, now)
-        work_rate = self._total_rate.get_value(now) + refused_rate
-        self._is_active = self.is_lagging and work_rate > scale * parameters.MIN_WORK_RATE
-        self.unparsed_work = self._peak_work = 0
+        for tenant, (work, weight) in self._overdue_work.items():
+            self.record_work(tenant, work, weight, now)
+        is_busy = self._total_rate.get_value(now) > scale * parameters.MIN_WORK_RATE
+        self._is_active = self.is_lagging and is_busy
+        self._unparsed_work = self._peak_work = 0
+        self._overdue_work, self._pending_work = self._pending_work, {}
