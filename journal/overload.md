@@ -58,7 +58,7 @@ outcome, and all rewrites of one pack's interval shared a lock. Taking it only f
 ## A flood of one router
 
 A router has at most 450 requests between admission and commit, counting one more for each 32 KiB of a body. Above 60 requests a second,
-it lowers that limit, down to 32, to keep its event loop's lag near 15 ms and that of commits near 400 ms. The largest tenants are refused first, from their headers.
+it lowers that limit, down to 32, or to 8 on a saturated core, to keep its event loop's lag near 15 ms and that of commits near 400 ms. The largest tenants are refused first, from their headers.
 
 Prompts, each counted as at least 50 KiB, may take 1,000 MiB, and flex prompts as much again. One tenant gets at most half of each maximum.
 Adopted prompts are extra, and count only against their own tenant. A router that holds 1,000 MiB of flex prompts leaves queued ones for others to adopt.
@@ -76,4 +76,73 @@ Streams use `--tokens 30 --keyed-share 0.5 --duration-s 10`. With `--role`, the 
 
 ## States that sustained themselves
 
-See [K1404](bugs/K1404.md).
+Release 0.9.0 had four overloads that fed themselves, and the simulator showed none, because work took no time there.
+
+| State | Its feedback | Change |
+|---|---|---|
+| After an outage ([K1404](bugs/K1404.md)) | Each body was parsed for a 503, whose retry kept the router stalled | Refuse from the headers |
+| Retries of many small tenants | Every rule on retries was per tenant, so they took the slots of first attempts | One run of refusals for each resource |
+| Slow agents ([K1021](bugs/K1021.md)) | Late replies caused more reservations | A window of reservations |
+| Saturated owners ([K1083](bugs/K1083.md)) | Keyed calls were admitted, and timed out at their entry | Lower floors on a saturated core |
+
+### CPU time in the simulator
+
+A simulated `Cpu` runs its process's callbacks in turn. It charges 20 µs for a callback, 60 µs for a message and 0.4 ms for a body. It is off by default, so no earlier test changed.
+At a speed of 0.7, a router's share of a spike had the same goodput as on real processes (130 and 129/s) and the same 8 reservations for a request.
+It does not model batches or CPU caches, and no wait in a socket, so its refusals at the onset of a tenfold spike are later than real ones.
+
+With it, the code before these changes completes nothing after a pause of 5 s, as the real router did. `tests/simulator/test_saturation.py` has a test for each state.
+
+### Refusals from the headers
+
+| Option | Result |
+|---|---|
+| Refuse every predicted refusal from its headers | Not built. An idle router would answer an invalid body with 503 |
+| **Parse 20 such bodies a second, and refuse the rest** | Chosen. The bug's load had 249 requests/s on time from 3 s after the pause, against 0 to 3 completions |
+| Predict a tenant's share on any router | Built first. A tenant that flooded one model was refused for an idle one ([K1902](bugs/K1902.md)). It now needs a lagging router |
+| Count refused bodies only in the total rate | Built first. A flood of invalid bodies then limited the only tenant with a rate, the light one ([K1901](bugs/K1901.md)) |
+| Count a stall and an outage toward the retry delay | The calls of a 5 s pause returned twice within 3 s. Simulated goodput 3 to 7 s after it rose from 18 to 47/s, of about 65 |
+
+A retry is refused if first attempts have been refused for a second, and its tenant uses over a quarter of what the refused tenants use. A light tenant's retry thus still passes beside a flood.
+At four times the capacity, simulated, retries lowered the goodput from 48 to 33/s before, and now by under 2%.
+
+A refusal from the headers costs about 0.1 ms: `scripts/isolation-benchmark cheap-10000` fills a core with 9,700 a second. With a body of 40 KB it costs 0.12 to 0.2 ms.
+Its profile is flat, and the read and the write are about a third of it, so that is near the limit of this design. At ten times the peak, such refusals take about a fifth of a core.
+Reading 50 refused bodies a second for their keys covered only 7% of the keyed refusals there. Beyond 250 such refusals a second, a router now reads 10 instead of 50.
+
+### Slow agents
+
+The table has simulated goodput of a possible 130/s, with 80 homes, one router and three times the peak. It follows the routers' partitions, which had already cut a full metro's reservations from 8 to 2.5.
+
+| Agents' speed, and rule | Goodput | Busy p99 |
+|---|---|---|
+| 0.014, none | 131 | 15 ms |
+| 0.008, none: a request then has 10 reservations | 97 | 744 ms |
+| 0.008, a window of 0.5 unanswered reservations for each GPU, with at least 1 in a round; at least 2 | 125; 121 | 18; 403 ms |
+| 0.008, a window of 0.25, with at least 1; **at least 2** | 125; **127** | 18; **15 ms** |
+
+That fixed window doubled the refusals while every link turned gray, to 2.6%. A router cannot tell a slow agent from a slow link, but agents are slow under load. So the window is 0.18 divided by the square of the occupancy.
+
+### Busy replies
+
+Of 149 replies over 150 ms in a real spike, 138 were keyed. Their lookups were confirmed reads, which wait behind the router's commits. In an overload, a first attempt now asks one replica, and waits for the confirmed read only if that has a claim.
+A repeat thus attaches more often than before. The overload was at first detected from the rate of lookups alone, so each router's first six refusals were still slow: about 24 of the remaining 87. A lagging loop now counts too.
+
+### Results
+
+Real processes, 400 homes and five routers on 32 cores of a VM. Each row is one valid run without a violation, except the first. Goodput counts the requests that started in time, after the spike's first 9 s.
+
+| Load and code | Goodput, of about 720/s | Busy p99: whole run; after 9 s | Late starts |
+|---|---|---|---|
+| Three times the peak (`many-tenants`), before | 610, with a collapse every 10 s | 893; 907 ms | 83 |
+| With the partitions, cheaper homes and the headers' refusals | 672; 669 | 243, 207; 227, 285 ms | 0 |
+| Also the window and the replica's lookup | 670; 668 | 196, 186; 144, 158 ms | 0 |
+| Ten times the peak with SDK retries, as the second row | 642 | 406; 221 ms | 0 |
+
+The first row's homes lacked CPU time, and most of its gain comes from the partitions and the cheaper homes. The last change to the lookups has not run at this size.
+
+### What stands in the way
+
+- **Busy replies miss 150 ms.** 1.4% of them were slower in the third row. Besides those lookups, they are failed searches, mostly of small tenants, which get three rounds ([K59](bugs/K59.md)). A router at 0.95 of its core needs 200 to 400 ms for those.
+- **The limit follows the lag, and the lag follows the admissions.** In the first second at ten times the peak, a fifth of the replies took over 150 ms, and 360 keyed calls got 503. Streams that are costly for a router make it overshoot for about 2 s.
+- **Goodput** is 93% of the GPUs' limit, as in a simulation without CPU time. The rest is the headroom for small tenants.

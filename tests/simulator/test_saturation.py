@@ -109,6 +109,19 @@ def test_retries_of_many_small_tenants_displace_few_first_attempts():
     assert measure_goodput_per_s(max_retries=2) >= 0.9 * measure_goodput_per_s(max_retries=0)
 
 
+def test_tenant_above_its_share_can_still_queue_flex_work():
+    """K1902. Headers show neither a request's model nor its tier."""
+    flood = [create_request(i, 10 * i, output_tokens=100, prompt_tokens=50) for i in range(600)]
+    flex = replace(create_request("flex", 5005, 1, prompt_tokens=10_000), is_flex=True)
+    seconds = replay_requests(
+        [*flood[:501], flex, *flood[501:]],
+        SimulationSettings(),
+        gpu_classes=SLOW_GPUS,
+        metros=(Metro(METRO, nodes=2, routers=1),),
+    )
+    assert [get_status(record) for record in seconds[5] if record.is_flex] == ["completed"]
+
+
 def test_router_without_its_journal_forwards_every_request():
     """K1564. The writes that wait for the journal made it limit the forwarded work too."""
 

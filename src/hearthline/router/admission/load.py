@@ -104,7 +104,7 @@ class LoadControl:
         # A lagging router does not parse what it would probably refuse as it did a moment ago.
         if limiter.is_lagging and now < self._paused_until.get(tenant, 0.0):
             return self.refuse_request(failures.ROUTER_BUSY, tenant, now)
-        is_above_share = model and self._predict_share(tenant, model, now)
+        is_above_share = limiter.is_lagging and model and self._predict_share(tenant, model, now)
         if is_above_share and not self._take_doubtful_budget(work, now):
             self._counters.shares_by_model[model].record_refusal(tenant, now)
             return self._refuse_for_share(tenant, model, now, is_retry=is_retry)
@@ -154,7 +154,11 @@ class LoadControl:
 
     def _take_doubtful_budget(self, work: int, now: float) -> bool:
         budget = self._doubtful_budget
-        return budget.take_token(_DOUBTFUL_WORK_PER_S, _DOUBTFUL_WORK_BURST, now, work)
+        # A large body takes its excess as debt, or a flood of small ones would always exclude it.
+        if budget.add_debt(0, _DOUBTFUL_WORK_PER_S, math.inf, now) > _DOUBTFUL_WORK_BURST:
+            return False
+        budget.add_debt(work, _DOUBTFUL_WORK_PER_S, math.inf, now)
+        return True
 
     def _check_work(
         self, limiter: WorkLimiter, tenant: str, work: int, now: float, *, is_retry: bool
