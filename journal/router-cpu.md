@@ -241,7 +241,6 @@ A dependent load from 32,768 random pages took 479 ns, and 196 ns on huge pages.
 | The streams of a link share a flush phase, instead of 64 consecutive grants | -2% and 14% fewer reads, at 114/s on 80 homes | An agent sends a frame up to 12 ms early |
 | While the loop lags by 5 ms, the links' input, the links' output and the clients' output each run for a whole iteration | -1.5% saturated | See the next row |
 | That, with admission and the first search round as steps of their own | -4.5 and -7.5% saturated | A first token comes 20 to 36 ms later there, and a busy reply up to two iterations later |
-| A TLS read allocates its record's size instead of 16 KiB | Not measured. All allocations inside TLS reads were 0.5% | |
 
 Huge pages were rejected three times above, for 1 to 5% on a Xeon. Here they gain more, and only pages that are nearly resident are collapsed, so memory that was returned stays free.
 A shared phase pays because each router now prefers [its own homes](placement.md), so a link carries about seven streams.
@@ -276,6 +275,7 @@ Of that, 0.13 ms is the measurement of each call's CPU time, 0.07 the checks of 
 | Also delivering a batch's messages by type, with `Finish` as a step of its own | -3% more, saturated | One run. A link's close could overtake its `Finish` |
 | A lag target of 40 ms instead of 15, which doubles the batches to 9 to 13 calls | -7%; with batching -12% | First tokens come 70 ms later, and so do busy replies |
 | Holding a watched link's chunks and `Finish` until the next poll | 0% | |
+| A TLS read that allocates its record's size instead of 16 KiB | At most -0.5%, by the profile | Reverted, for [K1930](bugs/K1930.md) |
 | No polling | 0% on 80 homes | Those links are now mostly watched. The run lacked the 320 idle links, and a metro with one router still spreads its streams, so polling stays |
 
 ### Wrong guesses

@@ -197,6 +197,7 @@ def test_record_is_delivered_with_its_last_byte(pair, slice_bytes):
             data = pair.home.link._tls.encrypt(encode_frame(grant))
             for start in range(0, len(data), slice_bytes):
                 pair.router.link.data_received(data[start : start + slice_bytes])
+                pair.router.link.decode_input()  # K1930: as a poll does with a watched link.
             assert pair.router.messages.pop() == grant
 
     pair.run_script(feed_slices)

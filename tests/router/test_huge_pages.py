@@ -2,9 +2,11 @@
 
 import asyncio
 import ctypes
+import errno
 import mmap
 import time
-from unittest.mock import AsyncMock
+from pathlib import Path
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
@@ -54,6 +56,20 @@ async def test_memory_that_was_returned_to_the_kernel_stays_free(mapping, collap
         mapping[offset] = 1
     await collapse_heap()
     assert not collapsed_addresses
+
+
+async def test_pass_is_skipped_without_a_free_descriptor(monkeypatch, collapsed_addresses):
+    read_bytes = Mock(side_effect=OSError(errno.EMFILE, "Too many open files"))
+    monkeypatch.setattr(huge_pages, "_MAPS_PATH", Mock(read_bytes=read_bytes))
+    await collapse_heap()
+    assert read_bytes.called and not collapsed_addresses
+
+
+@pytest.mark.parametrize("name", ["hearthline-router.service", "hearthline-router@.service"])
+def test_routers_unit_allows_the_check_of_resident_pages(name):
+    """K1931: `@system-service` lacks `mincore`."""
+    unit = (Path(__file__).parents[2] / "deploy" / name).read_text()
+    assert "SystemCallFilter=@system-service mincore" in unit.splitlines()
 
 
 def test_pattern_finds_the_interpreters_objects():

@@ -12,22 +12,13 @@ _RECORD_BYTES = 16 << 10
 
 
 class TlsSession:
-    __slots__ = (
-        "_held_bytes",
-        "_incoming",
-        "_outgoing",
-        "has_input_ended",
-        "is_established",
-        "ssl_object",
-    )
+    __slots__ = ("_incoming", "_outgoing", "has_input_ended", "is_established", "ssl_object")
 
     def __init__(self, context: ssl.SSLContext, server_hostname: str | None = None) -> None:
         """With `server_hostname` it is a client, whose first `take_output` has its greeting."""
         self.is_established = False
         self.has_input_ended = False
         """Whether the peer has sent `close_notify`."""
-        self._held_bytes = 0
-        """An upper bound on the part of an incomplete record that OpenSSL has taken."""
         self._incoming, self._outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
         self.ssl_object = context.wrap_bio(
             self._incoming, self._outgoing, not server_hostname, server_hostname
@@ -45,17 +36,15 @@ class TlsSession:
             return b"".join(map(self.decrypt, _split_records(data)))
         incoming, plaintext = self._incoming, b""
         incoming.write(data)
-        # A read allocates its maximum, which is slow for a whole record.
-        max_bytes, self._held_bytes = self._held_bytes + len(data), 0
         try:
             if not self.is_established:
                 self.ssl_object.do_handshake()
                 self.is_established = True
             while incoming.pending and not self.has_input_ended:
-                part = self.ssl_object.read(max_bytes)
+                part = self.ssl_object.read(_RECORD_BYTES)
                 plaintext, self.has_input_ended = plaintext + part, not part
         except ssl.SSLWantReadError:
-            self._held_bytes = min(max_bytes, _RECORD_BYTES)
+            pass
         return plaintext
 
     def encrypt(self, data: bytes) -> bytes:

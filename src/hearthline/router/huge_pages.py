@@ -39,7 +39,11 @@ async def manage_huge_pages() -> None:
 
 
 async def collapse_heap() -> None:
-    for match in _HEAP_MAPPING.finditer(_MAPS_PATH.read_bytes()):
+    try:
+        mappings = _MAPS_PATH.read_bytes()
+    except OSError:  # A router outlasts a lack of descriptors.
+        return
+    for match in _HEAP_MAPPING.finditer(mappings):
         start, end = int(match[1], 16), int(match[2], 16)
         first_address = start + -start % HUGE_PAGE_BYTES
         for address in range(first_address, end - HUGE_PAGE_BYTES + 1, HUGE_PAGE_BYTES):
