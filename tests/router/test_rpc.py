@@ -183,3 +183,14 @@ async def test_link_stays_open_while_a_large_message_arrives():
         assert not ends[0].is_silent
     assert not any(link.close.called for link in links)
     assert links[1].send.call_count > 30
+
+
+async def test_stop_during_a_dial_fails_the_call_instead_of_cancelling_its_caller():
+    """K1967."""
+    runtime, network = Runtime(), Mock(dial=lambda *_: asyncio.sleep(60))
+    call = asyncio.ensure_future(peers.Peers("denver", network, runtime).call("a:1", REVERSE, b""))
+    await asyncio.sleep(0)
+    await runtime.cancel_tasks()
+    await asyncio.wait([call])
+    assert not call.cancelled()
+    assert isinstance(call.exception(), PeerUnavailableError)

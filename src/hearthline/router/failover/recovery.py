@@ -111,7 +111,8 @@ class Recovery:
             return False
         # A committed claim must be adopted even if the caller is cancelled.
         task = self._runtime.spawn_task(self._adopt_request(current, is_forced=True))
-        is_taken = await asyncio.shield(task)
+        await asyncio.wait([task])
+        is_taken = not task.cancelled() and task.result()
         if is_taken and node_id and not needs_node:  # The node may never tell the previous owner.
             self._runtime.spawn_task(self._membership.announce_takeover())
         return is_taken

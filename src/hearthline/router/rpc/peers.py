@@ -215,7 +215,8 @@ class Peers:
         handle_item: Callable[[bytes], None] | None,
     ) -> Response:
         if not self._get_open_caller(address):
-            await asyncio.shield(self._start_dial(address))
+            # Unlike a shield, this does not pass on the cancellation of the dial by a stop.
+            await asyncio.wait([self._start_dial(address)])
         caller = self._get_open_caller(address)
         if not caller or caller.link.peer.metro != (metro or self._metro):
             raise PeerUnavailableError
