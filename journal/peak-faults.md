@@ -59,7 +59,7 @@ The brackets count all unclean streams of the fault's period, because the baseli
 | A router's machine falls silent | Streams end within 3 s | 2.1 s, 43 streams cut | |
 | Fsyncs of 30 ms; of 100 ms | 0.2 s; 1 s | 0 s (1); 0.13 s (10). At 0.3 of the size: 0 s (1); 0.18 s (22) | |
 | A majority is killed; silent | 0.5 s | 0 s (8); 0.07 s (18) | 0.08 s; 0.23 s |
-| 40% of the homes lose their link for 4 s | No cut | Not run | 0.08 s, no cut |
+| 40% of the homes lose their link for 4 s | No cut | 0.11 s (10), no cut | 0.08 s, no cut |
 | The three sites | 0.2 s each, 99.5% clean | **0.20, 0.18 and 0.38 s; 99.05%. 0.43, 0.16 and 0.08 s; 99.12%.** On cores that were 79% busy: **1.19, 0.08 and 0 s; 97.47%.** No error | At full size: 0.19, 0.11 and 0.08 s; **99.46%** |
 | The near site is silent for 5 minutes | 0.4 s | Not run | **0.72 s,** most of it from the longer path. 99.63% clean, no error |
 | A busy metro's journal is down for 24 s | 97% on time | | 99.84, 99.81 and 99.87% of the whole run on three seeds, from 90.9%. No 429 ([K1564](bugs/K1564.md)) |

@@ -5,6 +5,7 @@ import gc
 import json
 
 import pytest
+from msgspec.structs import replace
 
 from hearthline.objects.interface import StoredObject
 from hearthline.protocol.pki.credentials import hash_secret
@@ -15,6 +16,7 @@ from hearthline.router.batches.quota import StorageQuota
 from hearthline.router.requests.interfaces import Submission
 from hearthline.testbed.fake_engine.config import MODEL
 from hearthline.testbed.scenario import Metro
+from hearthline.testbed.simulator import cluster as cluster_module
 from tests.support.batches import build_line, encode_lines
 from tests.support.expected_failures import expect_failure
 from tests.support.registry import apply_directly
@@ -311,5 +313,30 @@ def test_batch_outlasts_a_rotation_of_its_key():
             rotation = AddKey("tenant", hash_secret("new-key"), revokes_others=True)
             apply_directly(simulated.router.registry.current, rotation)
         assert (await wait_for_end(fleet, batch["id"], tenant="new-key"))["status"] == "completed"
+
+    fleet.run(run_steps)
+
+
+def test_flex_requests_that_wait_for_one_gpu_do_not_hold_back_a_batch(monkeypatch):
+    """K1968."""
+    build_node_config = cluster_module.build_node_config
+
+    def build_config_with_context(plan, home, settings):
+        config = build_node_config(plan, home, settings)
+        context_tokens = 32_768 if home.node_id == next(iter(plan.homes)) else 2048
+        return replace(config, engines=(replace(config.engines[0], context_tokens=context_tokens),))
+
+    monkeypatch.setattr(cluster_module, "build_node_config", build_config_with_context)
+    fleet = Fleet(metros=(Metro("entry", nodes=0, routers=1), Metro(METRO, nodes=4, routers=2)))
+    body = {"model": MODEL, "input": "word " * 2500, "background": True, "service_tier": "flex"}
+    body |= {"fake_output_tokens": 3000}
+
+    async def run_steps():
+        for router_id in (ROUTER, OTHER_ROUTER) * 36:
+            await fleet.call_until_success(
+                router_id, "POST", "responses", body, headers={"hearthline-deadline-ms": 600_000}
+            )
+        batch = await create_batch(fleet, build_input(30))
+        assert (await wait_for_end(fleet, batch["id"], 10))["status"] == "completed"
 
     fleet.run(run_steps)

@@ -20,6 +20,8 @@ class FlexBacklog:
     request_count: int = 0
     waiting_count: int = 0
     """The requests that no GPU has pulled yet."""
+    unrestricted_waiting_count: int = 0
+    """Those of them that every GPU can run, and that therefore wait only if none is free."""
     unfinished_gpu_s: float = 0.0
     finished_gpu_s: float = 0.0
     serial_duration_s: float = 0.0

@@ -56,6 +56,12 @@ def _indicates_full_metro(demand: Demand, now: float) -> bool:
     )
 
 
+def _fits_every_gpu(pool: Pool, demand: Demand) -> bool:
+    required = demand.prompt.features.capabilities
+    is_supported = not required or pool.select_capable_kinds(required).issuperset(pool.list_kinds())
+    return is_supported and demand.prompt.token_count <= pool.min_context_tokens
+
+
 def _estimate_max_output_bytes(features: PromptFeatures, context_tokens: int) -> int:
     token_bytes = _OUTPUT_BYTES_PER_TOKEN
     if Capability.LOGPROBS in features.capabilities:
@@ -115,6 +121,7 @@ class AdmissionPermit:
         "_is_adopted",
         "_is_moving",
         "_is_uncounted",
+        "_is_unrestricted",
         "_is_waiting",
         "_node_id",
         "_offered_at",
@@ -145,6 +152,7 @@ class AdmissionPermit:
         self._byte_count = byte_count
         self._is_adopted = is_adopted
         self._has_slot = self._is_waiting = True
+        self._is_unrestricted = demand.priority is Priority.FLEX and _fits_every_gpu(pool, demand)
         self._is_uncounted = self._is_moving = False
         self._starting_work = self._output_bytes = 0
         self._charged_output_bytes = self._resident_bytes = self._unloaded_bytes = 0
@@ -211,9 +219,9 @@ class AdmissionPermit:
             self._set_slot(has_slot=node.is_local)
         elif offer and is_flex and self._is_waiting:
             self._is_waiting = False
-            self._allocations.flex_backlogs[
-                self.demand.tenant, self.demand.model
-            ].waiting_count -= 1
+            backlog = self._allocations.flex_backlogs[self.demand.tenant, self.demand.model]
+            backlog.waiting_count -= 1
+            backlog.unrestricted_waiting_count -= self._is_unrestricted
 
     def record_wait(self, pool: Pool, context_tokens: int, now: float) -> None:
         """Count a request that waits to move, unless the only slots left are too small for it."""
@@ -308,6 +316,7 @@ class AdmissionPermit:
             )
             backlog.request_count += sign
             backlog.waiting_count += sign * self._is_waiting
+            backlog.unrestricted_waiting_count += sign * self._is_waiting * self._is_unrestricted
             backlog.unfinished_gpu_s += sign * self._flex_gpu_s
             reserved_bytes, duration_s = self._flex_reservation
             backlog.serial_duration_s += sign * duration_s
