@@ -103,7 +103,7 @@ With it, the code before these changes completes nothing after a pause of 5 s, a
 | Count refused bodies only in the total rate | Built first. A flood of invalid bodies then limited the only tenant with a rate, the light one ([K1901](bugs/K1901.md)) |
 | Count a stall and an outage toward the retry delay | The calls of a 5 s pause returned twice within 3 s. Simulated goodput 3 to 7 s after it rose from 18 to 47/s, of about 65 |
 
-A retry is refused if first attempts have been refused for a second, and its tenant uses over a quarter of what the refused tenants use. A light tenant's retry thus still passes beside a flood.
+A retry is refused if six tenants' first attempts have been refused for a second, and its tenant uses over a quarter of what they use. Without that count, one flood refused a medium tenant's retries ([K1904](bugs/K1904.md)).
 At four times the capacity, simulated, retries lowered the goodput from 48 to 33/s before, and now by under 2%.
 
 A refusal from the headers costs about 0.1 ms: `scripts/isolation-benchmark cheap-10000` fills a core with 9,700 a second. With a body of 40 KB it costs 0.12 to 0.2 ms.

@@ -15,7 +15,12 @@ from hearthline.protocol.messages import Priority
 from hearthline.router.admission.flex import MAX_CONCURRENT_COMMITS, CommitTurns
 from hearthline.router.admission.permits import AdmissionPermit, TenantAllocations
 from hearthline.router.admission.rate_limits import HedgeBudget
-from hearthline.router.admission.refusals import MAX_RETRY_AFTER_S, RefusalHistory, SearchThrottle
+from hearthline.router.admission.refusals import (
+    MAX_RETRY_AFTER_S,
+    RefusalHistory,
+    SearchThrottle,
+    Shedding,
+)
 from hearthline.router.admission.saturation import WorkLimiter
 from hearthline.router.api.calls import CALL_COST_S
 from hearthline.router.api.organization.calls import AccountCall
@@ -238,6 +243,16 @@ def test_retry_delay_grows_with_the_overload_and_starts_anew_after_it():
         history.record_refusal("tenant", now)
         delays_s.append(history.get_retry_after_s("tenant", now))
     assert delays_s[-1] == delays_s[0] < delays_s[50] < delays_s[-2] == MAX_RETRY_AFTER_S
+
+
+@pytest.mark.parametrize(("tenant_count", "is_excluded"), [(1, False), (4, False), (50, True)])
+def test_only_the_refusals_of_many_tenants_exclude_a_retry(tenant_count, is_excluded):
+    shedding = Shedding()
+    for index in range(200):
+        shedding.record_refusal(f"t{index % tenant_count}", 30.0, index / 100)
+    assert shedding.is_retry_displacing(11.0, 2.0) == is_excluded
+    assert not shedding.is_retry_displacing(5.0, 2.0)
+    assert not shedding.is_retry_displacing(11.0, 2.5)
 
 
 def test_flex_commits_are_few_at_a_time_and_alternate_between_tenants():

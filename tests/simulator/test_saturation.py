@@ -122,6 +122,19 @@ def test_tenant_above_its_share_can_still_queue_flex_work():
     assert [get_status(record) for record in seconds[5] if record.is_flex] == ["completed"]
 
 
+def test_pause_of_an_idle_router_refuses_no_flex_work():
+    """K1903. The requests arrive during the pause, and their deadline is far away."""
+    requests = [replace(create_request(i, 1100 + i, 1, 50), is_flex=True) for i in range(250)]
+    seconds = replay_requests(
+        [replace(each, row=replace(each.row, tenant=each.label)) for each in requests],
+        SimulationSettings(),
+        gpu_classes=FAST_GPUS,
+        metros=(Metro(METRO, nodes=2, routers=1),),
+        events=(Event(1, "pause", role="router", share=1, for_s=1.2),),
+    )
+    assert {record.calls[0].error_code for record in seconds[1]} == {None}
+
+
 def test_router_without_its_journal_forwards_every_request():
     """K1564. The writes that wait for the journal made it limit the forwarded work too."""
 

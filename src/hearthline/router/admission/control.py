@@ -115,6 +115,7 @@ class AdmissionControl:
         # Its TLS handshake may have waited for all of a stall, unseen by `waited_s`.
         stall_s = loop_lag.get_stall_s(received_at)
         if max(backlog_wait_s, stall_s) > max(deadline_s, TARGET_FIRST_TOKEN_S):
+            self._load.record_stalled_body(stall_s, now)
             return failures.ROUTER_STALLED
         demand = Demand(
             tenant,

@@ -95,10 +95,14 @@ class LoadControl:
             limiter.is_lagging and allocations.refusals.is_overloaded(tenant, now)
         ):
             return None  # Only the body shows whether this is more flex work, which waits instead.
-        has_stalled = self._fleet.loop_lag.get_stall_s(now) > TARGET_FIRST_TOKEN_S
+        # A body may have a long deadline, so a stall alone refuses none from its headers.
+        stall_s = self._fleet.loop_lag.get_stall_s(now)
+        has_stalled = stall_s > TARGET_FIRST_TOKEN_S and limiter.shedding.has_run_since(
+            now - stall_s
+        )
         if has_stalled and not self._take_doubtful_budget(work, now):
             return self._refuse_for_outage(limiter, failures.ROUTER_STALLED, now)
-        model = "" if may_forward else self._full_models.get(tenant, "")
+        model = "" if may_forward else self._predict_model(tenant, now)
         if is_retry and (failure := self._check_retry(limiter, tenant, model, now)):
             return failure
         # A lagging router does not parse what it would probably refuse as it did a moment ago.
@@ -118,6 +122,11 @@ class LoadControl:
         self._entry_limiter.record_body(tenant)
         if is_flex or self._full_models.get(tenant, model) != model:
             self._other_work_times[tenant] = now
+
+    def record_stalled_body(self, stall_s: float, now: float) -> None:
+        """Note that a stall has made a parsed request late, as it probably has the next ones."""
+        for limiter in (self._limiter, self._entry_limiter):
+            limiter.shedding.record_outage(now - stall_s, now)
 
     def check_request(
         self, pool: Pool, demand: Demand, byte_count: int, now: float, *, is_retry: bool
@@ -169,7 +178,7 @@ class LoadControl:
             total_work -= self._forwarded_work
         if limiter.is_limited(tenant, weight, total_work, now):
             if not is_retry:
-                limiter.shedding.record_refusal(limiter.get_level(tenant, weight, now), now)
+                limiter.shedding.record_refusal(tenant, limiter.get_level(tenant, weight, now), now)
             overload_s = limiter.shedding.get_duration_s(now)
             return self.refuse_request(failures.ROUTER_BUSY, tenant, now, overload_s)
         if not budget.has_capacity(tenant, work):
@@ -201,6 +210,13 @@ class LoadControl:
             self._full_models[tenant] = demand.model
             return self._refuse_for_share(tenant, demand.model, now, is_retry=is_retry)
         return None
+
+    def _predict_model(self, tenant: str, now: float) -> str:
+        """Return the full model that the tenant's call probably names, or an empty string."""
+        model = self._full_models.get(tenant, "")
+        if model and not self._allocations.refusals.is_overloaded(tenant, now):
+            return model if len(self._fleet.list_models()) == 1 else ""
+        return model
 
     def _predict_share(self, tenant: str, model: str, now: float) -> bool:
         """Return whether the tenant's request is probably for `model`, and above its share."""
@@ -261,7 +277,7 @@ class LoadControl:
     def _refuse_for_share(self, tenant: str, model: str, now: float, *, is_retry: bool) -> Failure:
         shedding = self._slot_sheddings[model]
         if not is_retry:
-            shedding.record_refusal(self._get_slot_level(tenant, model), now)
+            shedding.record_refusal(tenant, self._get_slot_level(tenant, model), now)
         return self.refuse_request(failures.FLEET_BUSY, tenant, now, shedding.get_duration_s(now))
 
     def _add_retry_delay(

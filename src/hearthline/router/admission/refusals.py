@@ -20,6 +20,8 @@ _RUN_GAP_S = 0.3
 """A run ends after this long without a refusal. It is less than any retry's delay."""
 _MIN_LASTING_RUN_S = 1.0
 """A shorter run may be one burst or stall, whose retries will find room."""
+_MIN_SHED_TENANT_COUNT = 6
+"""Fewer tenants have runs of their own, and must not cause the refusal of others' retries."""
 _RETRY_LEVEL_FACTOR = 4
 _LEVEL_GAIN = 0.05
 
@@ -104,8 +106,14 @@ class Shedding:
         self._first_at = self._last_at = self._level_at = -math.inf
         self._fair_level = 0.0
         """The mean level of the refused tenants, of which the last was refused at `_level_at`."""
+        self._refusal_times: dict[str, float] = {}
+        """The last refusal of each of the latest few tenants, oldest first."""
 
-    def record_refusal(self, level: float, now: float) -> None:
+    def record_refusal(self, tenant: str, level: float, now: float) -> None:
+        self._refusal_times.pop(tenant, None)
+        self._refusal_times[tenant] = now
+        if len(self._refusal_times) > _MIN_SHED_TENANT_COUNT:
+            del self._refusal_times[next(iter(self._refusal_times))]
         gain = _LEVEL_GAIN if now < self._level_at + _RUN_GAP_S else 1.0
         self._fair_level += gain * (level - self._fair_level)
         self._level_at = now
@@ -113,9 +121,12 @@ class Shedding:
 
     def record_outage(self, started_at: float, now: float) -> None:
         """Extend the run by a time in which nothing was admitted, whose calls will all return."""
-        is_continued = started_at < self._last_at + _RUN_GAP_S
+        is_continued = self.has_run_since(started_at)
         self._first_at = min(self._first_at, started_at) if is_continued else started_at
         self._last_at = now
+
+    def has_run_since(self, start_at: float) -> bool:
+        return start_at < self._last_at + _RUN_GAP_S
 
     def get_duration_s(self, now: float) -> float:
         """Return 0 if the run has ended."""
@@ -124,7 +135,12 @@ class Shedding:
     def is_retry_displacing(self, level: float, now: float) -> bool:
         """Return whether a retry would take the place of a similar tenant's first attempt."""
         is_lasting = self._first_at + _MIN_LASTING_RUN_S < now < self._level_at + _RUN_GAP_S
-        return is_lasting and _RETRY_LEVEL_FACTOR * level > self._fair_level
+        return (
+            is_lasting
+            and len(self._refusal_times) == _MIN_SHED_TENANT_COUNT
+            and now < next(iter(self._refusal_times.values())) + _MIN_LASTING_RUN_S
+            and _RETRY_LEVEL_FACTOR * level > self._fair_level
+        )
 
 
 def compute_retry_after_s(overload_s: float) -> float:

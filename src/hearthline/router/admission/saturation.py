@@ -12,6 +12,8 @@ _IGNORED_WRITE_COUNT = 4
 """The oldest pending writes, which may be slow only because they are large."""
 _RATE_TIME_CONSTANT_S = 1.0
 _UPDATE_INTERVAL_S = 0.05
+_BODY_TIMEOUT_S = 0.5
+"""Exceeds the iterations of a lagging loop between a valid call's headers and its admission."""
 _MIN_LAG_RATIO = 0.6
 """Bounds the limit's growth, which otherwise overshoots before the lag shows it."""
 _START_LAG_RATIO = 5 / 3
@@ -109,10 +111,11 @@ class WorkLimiter:
         self._pending_work: dict[str, tuple[int, float]] = {}
         """The same by tenant, with its weight."""
         self._overdue_work: dict[str, tuple[int, float]] = {}
-        """What was pending at the last update. The next one records it as its tenant's work.
+        """Earlier pending work, which is recorded as its tenant's work at `_overdue_at`.
 
         Bodies that are refused before admission can saturate the core too.
         """
+        self._overdue_at = -math.inf
         self.shedding = Shedding()
         self._is_active = False
         self._limit = math.inf
@@ -195,9 +198,11 @@ class WorkLimiter:
         limit = max(limit, scale * parameters.MIN_STARTING_WORK)
         self._limit = limit if self.is_lagging else math.inf
         # Little work does not saturate a core, so refusing some would not reduce the lag.
-        for tenant, (work, weight) in self._overdue_work.items():
-            self.record_work(tenant, work, weight, now)
+        if now >= self._overdue_at:
+            for tenant, (work, weight) in self._overdue_work.items():
+                self.record_work(tenant, work, weight, now)
+            self._overdue_work, self._pending_work = self._pending_work, {}
+            self._overdue_at = now + _BODY_TIMEOUT_S
         is_busy = self._total_rate.get_value(now) > scale * parameters.MIN_WORK_RATE
         self._is_active = self.is_lagging and is_busy
         self._unparsed_work = self._peak_work = 0
-        self._overdue_work, self._pending_work = self._pending_work, {}
