@@ -234,3 +234,4 @@ Simulated `majority-loss.toml` at a quarter of its size, seed 1:
 
 The cost is a hop and a cold cache for the requests of such a pause, and a keyed one's grant then waits for its votes. Commits that are slow but continue change nothing.
 A first version took a write's timeout for progress, and so accepted requests again one second into the outage.
+It also never returned to the first metro if the next one refused ([K1969](bugs/K1969.md)).

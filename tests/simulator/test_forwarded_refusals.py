@@ -6,7 +6,11 @@ import pytest
 from msgspec.structs import replace
 
 from hearthline.protocol.errors import RequestError
-from hearthline.router.failures import JOURNAL_UNAVAILABLE, ROUTER_STALLED
+from hearthline.router.failures import (
+    JOURNAL_UNAVAILABLE,
+    ROUTER_STALLED,
+    describe_context_overflow,
+)
 from hearthline.store import keys
 from hearthline.testbed.scenario import Event, Metro
 from tests.support.simulation.failover import measure_overlap_s
@@ -103,6 +107,19 @@ def test_requests_leave_a_metro_soon_after_its_journal_stops_committing(entry_me
     history = run_requests(cluster, requests).history
     failed = [each for each in history.requests if each.calls[0].http_status == 503]
     assert 0 < max(each.scheduled_at for each in failed) - history.started_at - 2 < 0.55
+
+
+def test_request_returns_to_a_metro_whose_commits_pause_if_the_next_one_refuses_it():
+    """K1969."""
+    cluster = create_fleet(Event(2, "pause", "east", "journal", share=1, for_s=0.45))
+
+    async def refuse_prompt(*_):
+        raise RequestError(describe_context_overflow("The prompt is too long."))
+
+    cluster.routers["west-router-0"].router.local_submitter.submit = refuse_prompt
+    requests = create_requests(150, interval_ms=20, output_tokens=2)
+    history = run_requests(cluster, requests).history
+    assert "journal_unavailable" not in {each.calls[0].error_code for each in history.requests}
 
 
 def test_only_metro_keeps_accepting_while_its_commits_pause():

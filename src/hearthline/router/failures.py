@@ -37,6 +37,10 @@ CREATION_UNCONFIRMED = Failure(
 
 A router that adopts it then runs the request, unbilled.
 """
+JOURNAL_PAUSED = replace(
+    JOURNAL_UNAVAILABLE, message="The journal has paused. Nothing was started."
+)
+"""Only for a submission that another metro would probably accept."""
 JOURNAL_SLOW = Failure(
     503,
     "journal_unavailable",

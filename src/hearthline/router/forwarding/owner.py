@@ -79,7 +79,7 @@ class Owner:
         if silence_s > _MAX_JOURNAL_SILENCE_S and not loop_lag.has_stalled_since(
             now - silence_s, now
         ):
-            raise RequestError(failures.JOURNAL_UNAVAILABLE)
+            raise RequestError(failures.JOURNAL_PAUSED)
 
     async def submit_request(
         self,

@@ -105,14 +105,16 @@ def decide_next_target(
         return target or fleet.select_target(ranked_metros[0], None, ())
     time_left_s = submission.received_at + MAX_SEARCH_S - now
     last = refusals[-1]
-    target_count = len(_list_counted_refusals(submission, refusals, fleet))
-    if time_left_s <= 0 or target_count >= _MAX_TARGET_COUNT or _is_final(submission, last):
+    if time_left_s <= 0 or _is_final(submission, last):
         return None
+    if len(_list_counted_refusals(submission, refusals, fleet)) >= _MAX_TARGET_COUNT:
+        return _select_deferring_target(refusals)
     router, target = last.target.router, None
     if router and is_router_busy(last.failure):
         alternative = fleet.select_less_busy_router(router, submission.model)
         target = Target(router.metro, alternative) if alternative else None
     target = target or _select_target(submission, ranked_metros, refusals, fleet)
+    target = target or _select_deferring_target(refusals)
     is_too_far = target and target.router and target.router.round_trip_s > time_left_s
     return None if is_too_far and last.failure.status == HTTPStatus.TOO_MANY_REQUESTS else target
 
@@ -131,12 +133,21 @@ def select_failure(ranked_metros: Sequence[str], refusals: Sequence[Refusal]) ->
         if refusal.is_router_failure and failure is not failures.DRAINING:
             return failures.describe_unavailable_metro(refusal.target.metro)
         is_stall = failure.code == failures.ROUTER_STALLED.code  # It says that nothing ran.
-        if failure.status == HTTPStatus.SERVICE_UNAVAILABLE and not is_stall:
+        is_outdated = failure == failures.JOURNAL_PAUSED and refusal.target == refusals[-1].target
+        if failure.status == HTTPStatus.SERVICE_UNAVAILABLE and not (is_stall or is_outdated):
             return failure
     # A metro that is only busy may serve what another does not support.
     codes = [failures.ROUTER_STALLED.code]
     codes += [failures.FLEET_BUSY.code] if last.code in _METRO_LIMIT_CODES else []
     return next((r.failure for code in codes for r in refusals if r.failure.code == code), last)
+
+
+def _select_deferring_target(refusals: Sequence[Refusal]) -> Target | None:
+    """Return the first target, once, if it has refused only because of an alternative."""
+    first, *later = refusals
+    has_deferred = first.failure == failures.JOURNAL_PAUSED
+    is_excluded = any(each.is_reply_lost or each.target == first.target for each in later)
+    return first.target if has_deferred and not is_excluded else None
 
 
 def _list_counted_refusals(
