@@ -67,6 +67,7 @@ The brackets count all unclean streams of the fault's period, because the baseli
 In the first real `site-loss` run, two thirds of the unclean streams were not caught at a lost site. Most of those had prompts of over 4,000 tokens, for which 80 homes have few GPUs.
 In the slowest run, the journal committed nothing for about a second after the near site's kill.
 The slow disks' runs do not show the case of a compaction that is running when the disks become slow. With today's [batches of 10,000 keys](compaction.md#stalls-under-a-large-batch), that cost 4.5 s in the first table, so about one such fault in forty still misses its goal.
+**At full size, `site-loss` is far worse than any of these runs:** its second fault lost 8.4 and 13.9 s, because the first site's replica was not back yet ([K1970](bugs/K1970.md)). A small journal and the simulator both hide that.
 The rolling restart needs its 1,200 links, and so did not run at this size.
 
 ## The journal in a spike

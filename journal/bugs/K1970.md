@@ -1,0 +1,18 @@
+# K1970: A killed replica needs 18 s or more to vote again at the peak load
+
+**Issue:** At the peak load, a restarted replica serves again only after 18 s, or 33 s on saturated cores. If another of three replicas fails meanwhile, the metro stops until then
+
+**Workaround:** Run five replicas, and give them cores of their own
+
+**Status:** open
+
+**Rank:** 2
+
+**Found by:** `scenarios/peak/site-loss.toml` at full size, whose second fault begins 18 s after the first site's restart. It lost 8.4 and 13.9 s of traffic in two valid runs.
+
+**Cause:** The replica starts etcd three times, and each start reads the whole database. Release 0.9.0 took 2.5 s to check its log, 1.5 s for the scan, 8.1 s to start and catch up, 1.2 s to compare its data and 5.1 s to start again.
+With the replicas on eight saturated cores, beside the link emulator and the load, those steps took 8.4, 4.6, 11.7, 1.4 and 7.0 s. Until the last one ends, it confirms no commit.
+
+**Test:** None. It is a time on real processes with a full journal. At a fifth of the size, the same steps take 6 s.
+
+**Failed attempts:** None. The last start could go if the checked process could begin to serve routers without a restart.
