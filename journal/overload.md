@@ -139,10 +139,16 @@ Real processes, 400 homes and five routers on 32 cores of a VM. Each row is one 
 | Also the window and the replica's lookup | 670; 668 | 196, 186; 144, 158 ms | 0 |
 | Ten times the peak with SDK retries, as the second row | 642 | 406; 221 ms | 0 |
 
-The first row's homes lacked CPU time, and most of its gain comes from the partitions and the cheaper homes. The last change to the lookups has not run at this size.
+The first row's homes lacked CPU time, and most of its gain comes from the partitions and the cheaper homes. The last change to the lookups, and the fixes of K1901 to K1904, have not run at this size.
+
+The load of [K1404](bugs/K1404.md) ran on five cores. Its final code had 180 requests/s on time without a pause, and 156 and 110 from 8 s after a pause of the journal and of the router.
+Two earlier runs with the journal's pause were at their full goodput after 1 and 3 s.
 
 ### What stands in the way
 
+- **A paused router needs 6 s to recover, not 3,** in three runs of that load. It refuses about 16,000 waiting calls and retries in 3 s. Iterations of over 0.3 s probably end the run of refusals, so that the retry delays start again at 0.8 s.
+  One run before [K1901](bugs/K1901.md) to [K1904](bugs/K1904.md) were fixed had half of its goodput after 2 s. Continuing the run across such iterations has not been measured.
+- **Two extreme floods delay a light tenant more than before** ([K1905](bugs/K1905.md)).
 - **Busy replies miss 150 ms.** 1.4% of them were slower in the third row. Besides those lookups, they are failed searches, mostly of small tenants, which get three rounds ([K59](bugs/K59.md)). A router at 0.95 of its core needs 200 to 400 ms for those.
 - **The limit follows the lag, and the lag follows the admissions.** In the first second at ten times the peak, a fifth of the replies took over 150 ms, and 360 keyed calls got 503. Streams that are costly for a router make it overshoot for about 2 s.
 - **Goodput** is 93% of the GPUs' limit, as in a simulation without CPU time. The rest is the headroom for small tenants.
