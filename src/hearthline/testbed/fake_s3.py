@@ -60,7 +60,8 @@ async def serve_fake_s3(config: FakeS3Config) -> None:
         runner = web.AppRunner(application, access_log=None, shutdown_timeout=1)
         await runner.setup()
         stack.push_async_callback(runner.cleanup)
-        await web.TCPSite(runner, *split_address(config.address), ssl_context=context).start()
+        host, port = split_address(config.address)
+        await web.TCPSite(runner, host, port, ssl_context=context, reuse_port=True).start()
         while True:
             await asyncio.sleep(_COUNT_INTERVAL_S)
             bucket.print_counts()

@@ -43,6 +43,8 @@ from hearthline.testbed.report.terminal import print_progress
 from hearthline.testbed.workload.schedule import get_tenant_weights
 
 USAGE_INTERVAL_S = 5.0
+_ROUTERS_PER_STORE_PROCESS = 64
+"""One process answers about 1,200 calls a second, which a start of 315 routers exceeds."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -88,6 +90,13 @@ def _prepare_directories(run: MachineRun, launch: records.Launch) -> None:
     if run.data_directory:
         run.data_directory.mkdir(parents=True, exist_ok=True)
     run.bundle.copy_credentials(run.state_directory)
+
+
+def _run_in_processes(count: int, main: Callable[[], object]) -> None:
+    for _ in range(count - 1):
+        if not os.fork():
+            break
+    main()
 
 
 class _Machine:
@@ -137,7 +146,9 @@ class _Machine:
     ) -> Iterator[ProcessSpec]:
         metro, member_ids = self._metro, set(self._own.member_ids)
         if self._own.has_object_store and self._layout.object_store:
-            yield prepare_server(state, self._layout.object_store)
+            spec = prepare_server(state, self._layout.object_store)
+            count = math.ceil(len(self._layout.routers) / _ROUTERS_PER_STORE_PROCESS)
+            yield dataclasses.replace(spec, main=partial(_run_in_processes, count, spec.main))
         for replica in metro.replicas:
             if replica.replica_id in member_ids:
                 yield deployment.prepare_replica(metro, replica)
