@@ -2,7 +2,7 @@
 
 **Issue:** If keyed calls begin before a large new fleet has settled, its first metros vote on most keys for 26 hours, and refuse many
 
-**Workaround:** Send keyed traffic only once `forwarding status` shows every metro as settled
+**Workaround:** Send keyed traffic only once `forwarding show` lists every metro as `settled`
 
 **Status:** open
 
