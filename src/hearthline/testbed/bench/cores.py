@@ -54,6 +54,8 @@ def isolate_cores(cluster: Cluster, load_worker_pids: Iterable[int]) -> CoreGrou
     settings = cluster.settings
     home_share = _PACKED_HOME_CORE_SHARE if settings.homes_per_process > 1 else _HOME_CORE_SHARE
     groups = _divide_cores(cores, router_core_count, settings.home_core_share or home_share)
+    if has_exclusive_cores and len(groups["others"]) <= len(routers):
+        return {}  # The routers' idle time is then what etcd lacks when a replica returns.
     router_ids = [router.router_id for router in routers]
     router_cores: dict[str, Sequence[int]] = {}
     if cluster.settings.uses_proxies:  # A peer's proxy may use several threads.
