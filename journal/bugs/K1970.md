@@ -17,4 +17,4 @@ The first fault alone cost this release about 1 s of traffic, against 0.5 s. Tha
 
 **Test:** None. It is a time on real processes with a full journal. At a fifth of the size, the same steps take 6 s.
 
-**Failed attempts:** None. The last start could go if the checked process could begin to serve routers without a restart.
+**Failed attempts:** None. `bench` no longer pins this scenario, which only restores a margin of 2 s. The last start could go if the checked process could begin to serve routers without a restart.

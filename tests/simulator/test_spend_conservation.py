@@ -240,6 +240,33 @@ def test_reservations_of_max_tokens_stop_no_request():
     assert SPEND_CODE not in tenant.codes
 
 
+def test_output_of_closed_streams_stops_no_request():
+    """K1993. Without a reader they generate for 30 s more, and that output is never billed."""
+    tenant = SpendingTenant(1, limit_cents=60)
+
+    async def send_traffic():
+        body = {"model": MODEL, "input": "hi", "fake_output_tokens": 3000}
+        for _ in range(12):
+            assert await close_stream(tenant.fleet, tenant.select_router(), body, None)
+        await tenant.send_request(1200, kind="stream", max_output_tokens=None)
+
+    assert tenant.run(send_traffic) < 30
+    assert tenant.codes == {None: 1}
+
+
+@expect_failure("K1994: each router subtracts the whole overdraft")
+def test_routers_together_stop_no_more_requests_than_the_limit_needs():
+    tenant = SpendingTenant(1, limit_cents=50)
+
+    async def send_traffic():
+        router_ids = list(tenant.fleet.cluster.routers)[:3]
+        calls = (tenant.send_request(3000, each, max_output_tokens=None) for each in router_ids)
+        await asyncio.gather(*calls)
+
+    tenant.run(send_traffic)
+    assert tenant.codes[SPEND_CODE] == 1
+
+
 def test_closed_streams_with_keys_run_to_their_end():
     """K1991. Their answers cost half of the limit."""
     tenant = SpendingTenant(1, limit_cents=60)

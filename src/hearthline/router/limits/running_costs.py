@@ -12,7 +12,7 @@ from typing import NamedTuple
 
 from hearthline.billing.spend import Reservation, get_period
 from hearthline.billing.usage import OutcomeSummary
-from hearthline.journal.records import Record, Work
+from hearthline.journal.records import Mode, Record, Work
 from hearthline.router import failures
 from hearthline.router.limits.holder import MIN_RENEWAL_INTERVAL_S, LeaseHolder
 from hearthline.router.limits.quotas import Quota, list_reserved_quotas, restore_charge
@@ -84,7 +84,7 @@ class RunningCosts:
         return excess_costs
 
     def _report_outputs(self, quota: Quota, excess_costs: list[_ExcessCost]) -> None:
-        running = (each for each in excess_costs if _is_running(each.request))
+        running = (each for each in excess_costs if _will_be_billed(each.request))
         largest = heapq.nlargest(_MAX_REPORTED_COUNT, running, key=_get_output_cost)
         costs = {each.reservation.reservation_id: each.output_cost for each in largest}
         self._holder.report_running_costs(quota, costs)
@@ -121,6 +121,12 @@ def _get_output_cost(excess: _ExcessCost) -> int:
 
 def _is_running(request: OwnedRequest) -> bool:
     return request.state.phase is Phase.RUNNING and not request.state.failure
+
+
+def _will_be_billed(request: OwnedRequest) -> bool:
+    """Return False for a closed stream, whose further output nobody may ever receive."""
+    is_ordered = request.info.mode is Mode.BACKGROUND
+    return _is_running(request) and (is_ordered or bool(request.readers.waiters))
 
 
 def _compute_known_cost(request: OwnedRequest, summary: OutcomeSummary) -> int:
