@@ -14,7 +14,7 @@
 Its limit stayed at the floor of 32 requests until the loop lagged by 60 ms, and a keyed request's search, commit and votes already take over 0.8 s at about 45 ms.
 
 **Fix:** On a core that is over 85% busy, the floors fall from a lag of 25 ms on. In three simulated metros at three times the peak, 6 to 8 of 272 keyed calls a second timed out before, and now none.
-That has not been measured on many machines. A repeat now gets its 503 within 3.5 s, and a marked retry no longer prefills before its vote ([K1964](K1964.md)).
+[The whole fleet](../fleet-after-fixes.md#the-whole-fleet) still had 161 late starts and 122 duplicate generations above its peak. A repeat now gets its 503 within 3.5 s, and a marked retry no longer prefills before its vote ([K1964](K1964.md)).
 
 Still open: the limit follows the lag, which appears only after the admissions that cause it. The test loses 32 to 55 of the 160 calls of second 1.
 

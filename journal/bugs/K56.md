@@ -8,12 +8,12 @@
 
 **Found by:** the project's records
 
-**Symptom:** At 9,000 requests/s with power losses, [at most 97.95% of the streams were clean](../../docs/fleet.md#results).
+**Symptom:** At 9,000 requests/s with power losses, [99.17% of the streams were clean, against a goal of 99.5%](../../docs/fleet.md#results).
 
-**Cause:** Not investigated beyond that page.
+**Cause:** Mostly the search for a long prompt, on machines that stall. The served streams' p99 was 771 ms. See [the fleet's run](../fleet-after-fixes.md#what-stands-in-the-way).
 
 **Fix:** None.
 
 **Test:** None: it needs a benchmark.
 
-**Failed attempts:** No speed work was tried.
+**Failed attempts:** [Partitions of the homes](../home-partitions.md) shortened the search, but not enough.
