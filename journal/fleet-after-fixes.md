@@ -48,6 +48,9 @@ These runs alternated on an otherwise idle VM, with seeds 9601 to 9603 and 10 ho
 | Its busy replies' p99, sustained, in ms | 1,000\*, 779\*, 780 | 1,091\*, 99, 102 | 150 |
 | Its violations of P4 | 12\*, 118\*, 317 | 1\*, 0, 0 | 0 |
 | `core-benchmark` at 600/s: served a second | 410, 495, 455 | 486, 570, 569 | 600 |
+| `realistic.toml` at 1.9x (13561295): clean | 89.47, 98.76, 95.30% | 98.91, 99.70, 97.82% | 99.5% |
+| Its first token's p99, in ms; late starts | 1,655, 779, 934; 343 | 746, 724, 760; 0 | |
+| Its CPU for a request, in ms: router; etcd | 6.3 to 6.7; 4.0 to 4.3 | 5.5 to 5.7; 3.5 to 3.8 | |
 | `site-loss`: clean | Not run | 16.8\*, 91.3, 83.5% | 99.5% |
 
 That VM's cores are much faster than those of [the other runs of the router](router-cpu.md), which served 309 to 382 a second. `site-loss` lost its majority, because a replica returned too slowly on pinned cores ([K1970](bugs/K1970.md)).

@@ -47,7 +47,8 @@ The ledger's sum is an upper bound, which suits a retryable refusal. A stop is i
 - **From 90% of the limit on, an owner reports the real output of each request that has outgrown its reservation,** by reservation ID. So an adopter's report replaces its predecessor's. An entry lapses after 1.5 s, and an owner whose session may have ended sends none.
 - **A finished request keeps its cost** only if it had a reader, or was ordered for later.
 - **It is only in memory.** A new coordinator, a lost report and a router of release 0.9.0 can only lower it.
-- A request stops if that sum reaches the limit even without it, so a sole request finishes.
+- No request without a stream stops. It would be free, so routers that decided at once stopped all of them ([K1994](bugs/K1994.md)). A closed stream's output does not count ([K1993](bugs/K1993.md)).
+- A stream stops if that sum reaches the limit even without it, so a sole one finishes.
 
 ## Measurements
 

@@ -1,19 +1,15 @@
-# K1994: Several routers stop more requests than a spend limit needs
+# K1994: Several routers stopped every request at a spend limit
 
-**Issue:** If long non-streaming answers on several routers together pass a spend limit, more of them are stopped than needed, and the bill stays below the limit
+**Status:** fixed
 
-**Workaround:** Set `max_tokens` to 4,096 or less
-
-**Status:** open
-
-**Rank:** 2
+**Rank:** 1
 
 **Found by:** an independent model-run test of an unreleased fix
 
-**Symptom:** Three calls of 12 cents ran on three routers, under a limit of 20. Two got 409, and 12 cents were billed. On one router, one was stopped. This is a regression: release 0.9.0 stopped none, and billed all.
+**Symptom:** Three non-streaming calls of 12 cents ran on three routers, under a limit of 20. Two or all three got 409, and 12 cents or nothing was billed.
 
-**Cause:** Each router subtracts the whole overdraft from its own requests.
+**Cause:** A stopped call without a stream is free. Each router subtracted that from the whole overdraft, without knowing of the others' stops.
 
-**Test:** `tests/simulator/test_spend_conservation.py::test_routers_together_stop_no_more_requests_than_the_limit_needs`
+**Fix:** Only streams are stopped, whose output is billed either way. That reopens a part of [K1269](K1269.md). The coordinator could instead name the reservations to stop.
 
-**Failed attempts:** None. The coordinator could name the reservations to stop.
+**Test:** `tests/simulator/test_spend_conservation.py::test_routers_stop_no_request_that_would_then_be_free`

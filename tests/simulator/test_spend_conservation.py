@@ -154,6 +154,7 @@ def test_burst_without_max_tokens_is_admitted_far_below_the_limit(kind, count):
     assert tenant.codes == {None: count}
 
 
+@expect_failure("K1269: no request without a stream is stopped")
 def test_long_answers_without_max_tokens_stay_within_the_limit():
     """K1269."""
     tenant = SpendingTenant(1, limit_cents=100)
@@ -164,7 +165,16 @@ def test_long_answers_without_max_tokens_stay_within_the_limit():
     assert tenant.run(send_traffic) <= 100 + len(METROS) * 10
 
 
-@pytest.mark.parametrize(("kind", "seed"), [("stream", 0), ("stream", 1), ("blocking", 2)])
+@pytest.mark.parametrize(
+    ("kind", "seed"),
+    [
+        ("stream", 0),
+        ("stream", 1),
+        pytest.param(
+            "blocking", 2, marks=expect_failure("K1269: no request without a stream is stopped")
+        ),
+    ],
+)
 def test_burst_of_long_answers_is_stopped_near_the_limit(kind, seed):
     """K1269. The answers would cost 4 times the limit, and a stopped stream is billed."""
     tenant = SpendingTenant(seed, limit_cents=300)
@@ -254,17 +264,17 @@ def test_output_of_closed_streams_stops_no_request():
     assert tenant.codes == {None: 1}
 
 
-@expect_failure("K1994: each router subtracts the whole overdraft")
-def test_routers_together_stop_no_more_requests_than_the_limit_needs():
-    tenant = SpendingTenant(1, limit_cents=50)
+def test_routers_stop_no_request_that_would_then_be_free():
+    """K1994. Each router subtracted the whole overdraft, so together they stopped all three."""
+    tenant = SpendingTenant(1, limit_cents=100)
 
     async def send_traffic():
         router_ids = list(tenant.fleet.cluster.routers)[:3]
-        calls = (tenant.send_request(3000, each, max_output_tokens=None) for each in router_ids)
+        calls = (tenant.send_request(6000, each, max_output_tokens=None) for each in router_ids)
         await asyncio.gather(*calls)
 
     tenant.run(send_traffic)
-    assert tenant.codes[SPEND_CODE] == 1
+    assert tenant.codes == {None: 3}
 
 
 def test_closed_streams_with_keys_run_to_their_end():
@@ -280,16 +290,19 @@ def test_closed_streams_with_keys_run_to_their_end():
 def test_stopped_request_is_no_refusal():
     """K1992. A 429 means that the call has started nothing."""
     tenant = SpendingTenant(1, limit_cents=100)
-    body = {"model": MODEL, "input": "hi", "fake_output_tokens": 3000}
+    messages = [{"role": "user", "content": "hi"}]
+    body = {"model": MODEL, "messages": messages, "fake_output_tokens": 3000, "stream": True}
 
     async def send_traffic():
         calls = []
         for _ in range(6):
-            call = tenant.fleet.call(tenant.select_router(), "POST", "responses", body)
+            call = tenant.fleet.call(tenant.select_router(), "POST", "chat/completions", body)
             calls.append(asyncio.create_task(call))
-            await asyncio.sleep(2)
-        for reply in await asyncio.gather(*calls):
-            tenant.codes[reply.status, (reply.body["error"] or {}).get("code")] += 1
+            await asyncio.sleep(8)
+        for stream in await asyncio.gather(*calls):
+            path = f"chat/completions/{stream.headers['x-request-id']}"
+            reply = await tenant.fleet.call(tenant.select_router(), "GET", path)
+            tenant.codes[reply.status, (reply.body.get("error") or {}).get("code")] += 1
 
     tenant.run(send_traffic)
     assert set(tenant.codes) == {(200, None), (409, SPEND_CODE)}

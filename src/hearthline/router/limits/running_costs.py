@@ -90,14 +90,20 @@ class RunningCosts:
         self._holder.report_running_costs(quota, costs)
 
     def _stop_requests(self, quota: Quota, excess_costs: list[_ExcessCost]) -> None:
-        """Stop each request without which the known costs reach `quota`, the cheapest first."""
+        """Stop each stream without which the known costs reach `quota`.
+
+        A stopped stream is billed, so no router's decision changes another's. Any other request
+        would be free, and routers that decide at once could together stop all of them.
+        """
         overdraft = self._holder.take_overdraft(quota)
-        for excess in sorted(excess_costs, key=_get_output_cost) if overdraft > 0 else ():
+        for excess in excess_costs if overdraft > 0 else ():
             request, reservation = excess.request, excess.reservation
-            if overdraft < excess.output_cost:
-                return
-            if _is_running(request) and _predict_cost(request, 0.0) > reservation.cost_nano_usd:
-                overdraft -= 0 if request.state.policy.is_streamed else excess.output_cost
+            if (
+                overdraft >= excess.output_cost
+                and request.state.policy.is_streamed
+                and _is_running(request)
+                and _predict_cost(request, 0.0) > reservation.cost_nano_usd
+            ):
                 kind = quota.get_scope_kind(reservation.key_id)
                 request.handle_event(events.Failed(failures.SPEND_LIMIT_STOPS[kind]))
 
