@@ -311,3 +311,30 @@ def test_attempts_overlap_only_after_an_ignored_cancel(
     ]
     kinds = find_kinds(record, runs=runs, faults=faults, is_simulated=is_simulated)
     assert kinds == ([] if is_legal else ["P2 duplicate_generation"])
+
+
+OVERDUE = create_error("submit", 503, "journal_unavailable", ended_at=10.8)
+REFUSED = create_error("submit", 429, "fleet_busy", ended_at=10.8)
+RETRY = create_stream("b", started_at=11.0, first_token_at=11.1, ended_at=20.0)
+
+
+@pytest.mark.parametrize(
+    ("calls", "stop_times", "has_key", "is_legal"),
+    [
+        ([OVERDUE, RETRY], [12.9], True, True),
+        ([OVERDUE, RETRY], [13.1], True, False),
+        ([OVERDUE, RETRY], [12.9], False, False),
+        ([OVERDUE, RETRY], [12.9, 12.9], True, False),
+        ([OVERDUE, OVERDUE, RETRY], [12.9, 12.9], True, True),
+        ([REFUSED, RETRY], [12.9], True, False),
+        ([create_stream("a0", end=4, result="broken"), RETRY], [12.9], True, False),
+        ([RETRY], [12.9], True, False),
+    ],
+)
+def test_call_that_loses_its_key_may_start_one_short_unseen_run(
+    calls, stop_times, has_key, is_legal
+):
+    runs = [create_run(end=end, run=f"a{index}") for index, end in enumerate(stop_times)]
+    runs.append(create_run(11.05, 20, run="b", node_id="m-node-1"))
+    kinds = find_kinds(create_record(*calls, has_idempotency_key=has_key), runs=runs)
+    assert ("P2 duplicate_generation" not in kinds) == is_legal

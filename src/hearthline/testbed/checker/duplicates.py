@@ -2,6 +2,7 @@
 
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
+from http import HTTPStatus
 
 from hearthline.testbed.checker.outages import Outages
 from hearthline.testbed.checker.tolerances import Tolerances
@@ -28,13 +29,42 @@ def check_duplicates(
 ) -> Iterator[Violation]:
     stoppable_runs = (
         run
-        for run in runs
+        for run in _list_attempt_runs(record, runs, tolerances)
         if not (run.was_cancel_ignored or plan.homes[run.node_id].ignores_cancels)
     )
     for duplicate in find_duplicates(plan, stoppable_runs, outages) if len(runs) > 1 else ():
         if duplicate.overlap_s > tolerances.overlap_s:
             finding = f"started two generations that overlapped for {duplicate.overlap_s:.3f} s"
             yield create_violation("P2", "duplicate_generation", record, record.calls[0], finding)
+
+
+def _list_attempt_runs(
+    record: RequestRecord, runs: Sequence[EngineRun], tolerances: Tolerances
+) -> Sequence[EngineRun]:
+    """Return `runs` without the short, unseen run that each call may start if it loses its key."""
+    if len(runs) < 2 or not record.has_idempotency_key:
+        return runs
+    submissions = [
+        call
+        for call in record.calls
+        if call.kind == "submit"
+        and call.result != "unreachable"
+        and call.http_status != HTTPStatus.TOO_MANY_REQUESTS
+    ]
+    seen_tags = {span.run for call in record.calls for span in call.text}
+    attempt_runs = sorted(runs, key=lambda run: run.started_at)
+    min_count = len(runs) - len(submissions) + 1  # One of the calls has won.
+    for call in submissions:
+        for run in attempt_runs if len(attempt_runs) > min_count else ():
+            stopped_at = max((end for _, end in run.intervals), default=run.started_at)
+            due_at = call.started_at + tolerances.discarded_run_s
+            if (
+                run.run not in seen_tags
+                and call.started_at <= run.started_at <= stopped_at < due_at
+            ):
+                attempt_runs.remove(run)
+                break
+    return attempt_runs
 
 
 def find_duplicates(plan: Plan, runs: Iterable[EngineRun], outages: Outages) -> Iterator[Duplicate]:

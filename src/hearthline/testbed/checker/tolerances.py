@@ -16,6 +16,8 @@ class Tolerances:
     late_start_round_trips: int
     overlap_s: float
     """The tolerance for an engine that logs a stop late."""
+    discarded_run_s: float
+    """From a keyed call's start until the run that it may start without its key has stopped."""
 
 
 REAL_TOLERANCES = Tolerances(
@@ -24,7 +26,13 @@ REAL_TOLERANCES = Tolerances(
     late_start_s=SLACK_S,
     late_start_round_trips=4,
     overlap_s=SLACK_S,
+    discarded_run_s=3.0,
 )
 SIMULATED_TOLERANCES = Tolerances(
-    reply_s=0.005, backlog_s=0.0, late_start_s=0.2, late_start_round_trips=1, overlap_s=0.0
+    reply_s=0.005,
+    backlog_s=0.0,
+    late_start_s=0.2,
+    late_start_round_trips=1,
+    overlap_s=0.0,
+    discarded_run_s=0.0,
 )
