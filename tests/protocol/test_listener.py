@@ -174,3 +174,26 @@ def test_connection_that_opens_while_its_listener_closes_is_told_of_its_end(iter
 
     uvloop.run(open_and_close())
     assert protocol.connection_lost.called == protocol.connection_made.called
+
+
+def test_abort_waits_for_a_transport_that_needs_many_iterations_to_close():
+    protocol = mock.Mock(asyncio.Protocol)
+
+    async def close_later():
+        for _ in range(30):
+            await asyncio.sleep(0.002)
+        protocol.connection_made.call_args.args[0].close()
+
+    async def open_and_abort():
+        listener = Listener("127.0.0.1:0", lambda: protocol, None)
+        with socket.create_connection(listener._socket.getsockname()):
+            while not protocol.connection_made.called:
+                await asyncio.sleep(0)
+            listener.close()
+            protocol.eof_received.return_value = True
+            task = asyncio.create_task(close_later())
+            await listener.abort_connections()
+            assert protocol.connection_lost.called
+            await task
+
+    uvloop.run(open_and_abort())

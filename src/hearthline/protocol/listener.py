@@ -18,12 +18,9 @@ from hearthline.protocol.addresses import split_address
 
 _KEEPALIVE_IDLE_S = 25
 _BACKLOG = 4096
-_ABORT_DELAY_S = 0.002
-_ABORT_ITERATION_COUNT = 8
-"""The loop iterations in which the transports read the end of their streams, and close.
-
-One longer delay could expire during a stall, before those iterations have run.
-"""
+_ABORT_POLL_INTERVAL_S = 0.002
+_MAX_ABORT_POLL_COUNT = 250
+"""The timeout of `abort_connections`. It is counted in polls, so that a stall cannot use it up."""
 _ERROR_PAUSE_S = 0.1
 _LOG_INTERVAL_S = 1.0
 HANDSHAKE_TIMEOUT_S = 10.0
@@ -86,12 +83,14 @@ class Listener:
             task.cancel()
 
     async def abort_connections(self) -> None:
-        """End the TLS shutdowns that still wait for a peer."""
+        """End the TLS shutdowns that still wait for a peer, and wait until all transports close."""
         for connection in list(self._connections):
             with contextlib.suppress(OSError):
                 connection.shutdown(socket.SHUT_RDWR)
-        for _ in range(_ABORT_ITERATION_COUNT):
-            await asyncio.sleep(_ABORT_DELAY_S)
+        for _ in range(_MAX_ABORT_POLL_COUNT):
+            await asyncio.sleep(_ABORT_POLL_INTERVAL_S)
+            if not self._tasks and all(each.fileno() < 0 for each in self._connections):
+                return
 
     def _resume_accepting(self) -> None:
         if self._socket.fileno() >= 0:

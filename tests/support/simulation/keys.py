@@ -4,8 +4,11 @@ import asyncio
 
 from hearthline.protocol.request_ids import parse_metro
 from hearthline.registry.routing import Routing
+from hearthline.testbed.checker import check_history
 from hearthline.testbed.scenario import Links, Metro
 from hearthline.testbed.simulator.audit import Audit
+from hearthline.testbed.simulator.leaks import wait_until_idle
+from hearthline.testbed.simulator.scheduler import ProcessState
 from tests.support.journal_simulation import restore_database
 from tests.support.simulation.forwarding import create_requests, set_routing, submit_keyed
 from tests.support.simulator import create_cluster
@@ -26,16 +29,27 @@ class Fleet:
             **fields,
         )
         self.audit, self._listed_names = Audit(self.cluster), self.names[:listed_count]
+        self._has_restored = False
 
     def run(self, script):
+        """Run `script`, restart the routers that it has killed, and check what remains."""
+
         async def run_script():
-            await self.cluster.wait_until_ready()
+            started_at = await self.cluster.wait_until_ready()
             if self._listed_names:
                 await self.set_weights(**dict.fromkeys(self._listed_names, 1.0))
             await script()
+            for router_id, router in list(self.cluster.routers.items()):
+                if router.process.state is ProcessState.DEAD:
+                    await self.cluster.restart("router", router_id, "intact")
+            leaks = await wait_until_idle(self.cluster, timeout_s=150)
+            return self.cluster.collect_history(started_at, [], []), leaks
 
-        self.cluster.scheduler.run(run_script())
-        assert self.audit.violations == []
+        history, leaks = self.cluster.scheduler.run(run_script())
+        if not self._has_restored:  # A restore can lose outcomes and their usage.
+            self.audit.check_usage()
+        violations = [*self.audit.violations, *check_history(self.cluster.plan, history)]
+        assert not violations and not leaks, (violations, leaks)
 
     async def set_weights(self, lost_metros=(), **weights):
         await set_routing(self.cluster, Routing(1, weights, lost_metros=lost_metros))
@@ -59,6 +73,7 @@ class Fleet:
         await asyncio.sleep(3)
 
     async def restore(self, metro, backup):
+        self._has_restored = True
         restore_database(self.cluster.journals[metro].database, backup)
         await asyncio.sleep(20)
 
