@@ -85,17 +85,19 @@ class Evidence:
     def list_server_faults(self, start, end):
         return self.list_faults("-router-", start, end) + self.list_faults("-replica-", start, end)
 
+    def get_record_time(self, request):
+        """Return the time in the usage record, without the whole days of a fake clock."""
+        rows, start = self.usage[request.get_id()], request.calls[0].start
+        return start + (rows[0]["finished_at"] - start + 1) % 86_400 - 1 if rows else start
+
     def get_finish_time(self, request):
-        """Return the time in the usage record, without the whole days of a fake clock.
+        """Return the earliest time at which `request` can have finished.
 
         A record that has waited for a resume is dated up to `RESUME_HOLD_S` after its generation.
         """
-        rows, start = self.usage[request.get_id()], request.calls[0].start
-        if not rows:
-            return start
-        dated_at = start + (rows[0]["finished_at"] - start + 1) % 86_400 - 1
+        rows, dated_at = self.usage[request.get_id()], self.get_record_time(request)
         times = [t for each in self.generations[request.prompt_tokens] for t in each.active_times]
-        if not (rows[0]["prompt_tokens"] and times):
+        if not (rows and rows[0]["prompt_tokens"] and times):
             return dated_at
         return min(dated_at, max(dated_at - RESUME_HOLD_S, *times))
 

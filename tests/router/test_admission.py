@@ -40,7 +40,10 @@ from hearthline.runtime import Runtime
 @pytest.mark.parametrize("seed", range(20))
 @pytest.mark.parametrize("is_running", [False, True])
 def test_share_rule_equals_weighted_max_min_fairness(seed, is_running):
-    """Running requests beyond the limit also deny slots, except to the smallest tenants."""
+    """Running requests cannot give slots back, so the headroom is kept for the smallest tenants.
+
+    As it fills, a tenant needs up to 80% of all slots beyond one per tenant to be above its level.
+    """
     rng, shares = random.Random(seed), SlotShares()
     weights = {f"t{index}": rng.choice([0.1, 1, 3]) for index in range(rng.randint(1, 30))}
     counts = Counter()
@@ -51,17 +54,17 @@ def test_share_rule_equals_weighted_max_min_fairness(seed, is_running):
         counts[tenant] = local_count + remote_count
     slot_count = round(rng.uniform(0.35, 1.25) * counts.total())
     shares.local_moving_count = 0 if is_running else shares.local_total
+    total, slot_limit = counts.total(), compute_slot_limit(slot_count)
+    filled_fraction = is_running * max(0, total - slot_limit) / max(1, slot_count - slot_limit)
+    min_excess_count = min(filled_fraction**4, 0.8) * (total - len(counts))
     weights["new"] = 1
     for tenant, weight in weights.items():
         level = (counts[tenant] + 1) / weight
         capped_total = sum(min(count, level * weights[name]) for name, count in counts.items())
-        is_above = shares.is_above_share(tenant, slot_count, weights.get, 0.0)
-        is_denied = capped_total >= compute_slot_limit(slot_count)
-        assert is_above == is_denied or (
-            is_above
-            and is_running
-            and 5 * capped_total >= counts.total() >= compute_slot_limit(slot_count)
+        is_denied = capped_total >= slot_limit or (
+            total >= slot_limit and total - capped_total <= min_excess_count
         )
+        assert shares.is_above_share(tenant, slot_count, weights.get, 0.0) == is_denied
 
 
 def test_last_slots_of_a_metro_go_to_ever_smaller_tenants():

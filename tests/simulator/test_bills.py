@@ -10,7 +10,7 @@ from hearthline.protocol.request_ids import parse_metro
 from hearthline.store import keys
 from hearthline.testbed.scenario import GpuClass, Metro
 from hearthline.testbed.simulator.network import cut_routes
-from hearthline.testbed.simulator.usage import predict_usage
+from hearthline.testbed.simulator.usage import list_written_usage, predict_usage
 from tests.support.simulation.bills import (
     ENTRY_ROUTER,
     OWNER_ROUTER,
@@ -295,6 +295,10 @@ def test_completion_is_billed_within_half_a_second_of_its_reply(router_id, is_st
         await asyncio.sleep(0.5)
         (usage,) = predict_usage(cluster)[records[0].request_id]
         assert (usage.status, usage.completion_tokens) == ("completed", TOKEN_COUNT)
+        await asyncio.sleep(4.5)  # The archiver runs about every 2 s.
+        assert [each.completion_tokens for each in list_written_usage(cluster, METRO)] == [
+            TOKEN_COUNT
+        ]
 
     run_and_read_bills(cluster, run_script)
     assert records[0].calls[0].result == "completed"

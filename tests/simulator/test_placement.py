@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from hearthline.node.scheduling.prediction import PrefillModel
 from hearthline.protocol.messages import Decline, Pull, Reserve
 from hearthline.router.placement.external_costs import compute_energy_weight
+from hearthline.router.placement.prompts import build_prompt
 from hearthline.testbed.outcomes import get_status, get_ttft_ms, is_clean_800
 from hearthline.testbed.report.phases import PhaseTable
 from hearthline.testbed.report.usage import compute_joules
@@ -130,6 +131,21 @@ def test_follow_up_turns_reach_their_cache_through_any_router():
 
     assert count_cache_hits(prefix_affinity=True) == 10
     assert count_cache_hits(prefix_affinity=False) < 10
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_request_reaches_the_home_that_a_prewarm_has_filled(monkeypatch, seed):
+    def build_prewarm_first(tenant, fields, body):
+        prompt = build_prompt(tenant, fields, body)
+        is_prewarm = fields["fake_label"] == requests[0].label
+        return replace(prompt, features=replace(prompt.features, is_prewarm=is_prewarm))
+
+    monkeypatch.setattr("hearthline.testbed.simulator.api.build_prompt", build_prewarm_first)
+    cluster = create_metro(40, (replace(SLOW, share=1.0),), seed=seed)
+    requests = create_turns(conversation_count=1, turn_count=2)
+    history = run_requests(cluster, requests).history
+    assert [bool(record.calls[0].text) for record in history.requests] == [False, True]
+    assert sorted(each.cached_tokens > 900 for each in history.engine_runs) == [False, True]
 
 
 @pytest.mark.parametrize("seed", [0, 1, 3])

@@ -137,12 +137,13 @@ def test_planted_bug_is_found(monkeypatch, plant_bug, expected_finding):
     )
 
 
+@pytest.mark.timeout(1800)
 def test_random_faults_expose_a_write_by_an_ended_session(monkeypatch):
-    """About one seed in 80 does. These seeds came from a search with the bug planted."""
+    """About one seed in 80 does. The first three are the last search's finds, to save time."""
     ignore_session_end(monkeypatch)
     assert any(
         failure.startswith("P1 unfenced_write")
-        for seed in (58, 120, 151)
+        for seed in (58, 120, 151, *range(1000))
         for failure in run_trial(seed).failures
     )
 

@@ -108,7 +108,31 @@ def keep_deleted_text(run):
     run.record["stored_runs"] = ["x"]
 
 
+def cancel_request(run, cancelled_at=10.5):
+    """The engine's last log record precedes the cancel."""
+    calls = run.record["requests"][0]["calls"]
+    for call in calls:
+        call.update(outcome="request_cancelled", usage=None)
+    append_copy(calls, operation="cancel", start=cancelled_at, end=cancelled_at + 0.1, text="")
+    run.usage[0].update(status="request_cancelled", finished_at=41)
+
+
+def erase_undelivered_text_in_a_restore(run):
+    run.record["faults"] = [{"kind": "data_loss", "targets": ["a"], "start": 25, "end": 26}]
+    request = run.record["requests"][0]
+    request["fields"] = {"store": False}
+    request["calls"].append(run.fetch | {"start": 30, "end": 31, "outcome": "", "text": ""})
+    request["calls"][-1].update(status=410, error_code="request_deleted")
+
+
+def lose_archive_after_a_router_fault(run):
+    run.record["faults"] = [{"kind": "kill", "targets": ["a-router-0"], "start": 15, "end": 16}]
+    run.fetch.update(status=503, error_code="archive_unavailable", outcome="", text="")
+
+
 VIOLATIONS = {
+    "P1 failure has a cause": lambda run: cancel_request(run, cancelled_at=12),
+    "P1 erased only after delivery": erase_undelivered_text_in_a_restore,
     "P1 one outcome": lambda run: run.fetch.update(outcome="request_cancelled"),
     "P1 not lost": lambda run: run.fetch.update(status=404, outcome=""),
     "P2 no splice": lambda run: run.fetch.update(text="x.0 y.1 "),
@@ -149,6 +173,8 @@ VIOLATIONS_DURING_FAULTS = {
     [
         (None, None),
         (None, fail_request_in_a_restore),
+        (None, cancel_request),
+        ("503 has a cause", lose_archive_after_a_router_fault),
         *VIOLATIONS.items(),
         *VIOLATIONS_DURING_FAULTS.items(),
     ],

@@ -126,7 +126,6 @@ def may_lack_archive(evidence, request, call):
     return (
         any(call.start <= each <= call.end for each in evidence.record.store_failure_times)
         or evidence.list_faults("object-store", call.start, call.end)
-        or evidence.list_faults(call.router, call.start - RECOVERY_S, call.end)
         or may_be_recovering(evidence, call)
     )
 

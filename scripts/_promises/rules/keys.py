@@ -37,7 +37,8 @@ def is_discarded_run(evidence, request, call, generation):
         return False
     start, end = call.start, generation.active_times[-1]
     is_forwarding = evidence.record.is_forwarding
-    owner = "-router-" if is_forwarding else call.router  # No reply names a forwarded call's owner.
+    # No reply names a forwarded call's owner, but it is a router of the home's metro.
+    owner = f"{generation.home.partition('-')[0]}-router-" if is_forwarding else call.router
     return bool(
         end - start <= MAX_DISCARDED_RUN_S
         or evidence.list_faults(generation.home, start, end, ABRUPT_KINDS)

@@ -48,8 +48,6 @@ def check_retention(verdicts, evidence, request):
     for call in calls:
         is_erased = call.error_code == "request_deleted"
         if is_erased and call.end < deleted_at and request.fields.get("store") is False:
-            if evidence.list_faults("", calls[0].start, call.end, ["data_loss"]):
-                continue  # A recovery drops all such text.
             # A delivery needs a call that was still open when the request finished.
             readers = [other for other in calls if other.start + UNSTORED_MINIMUM_S <= call.end]
             closed_at = max((other.end for other in readers), default=0)
@@ -80,7 +78,9 @@ def has_documented_cause(evidence, request):
     failed_at = evidence.get_finish_time(request)
     match request.get_outcome():
         case "request_cancelled":
-            if any(call.start < failed_at for call in request.list_calls("cancel", "delete")):
+            seen_times = (call.end for call in request.list_calls() if call.outcome)
+            failed_by = min([evidence.get_record_time(request), *seen_times])
+            if any(call.start < failed_by for call in request.list_calls("cancel", "delete")):
                 return True
             needs_reader = not request.key and not request.fields.get("background")
             read_at = max(
