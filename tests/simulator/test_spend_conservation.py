@@ -154,7 +154,6 @@ def test_burst_without_max_tokens_is_admitted_far_below_the_limit(kind, count):
     assert tenant.codes == {None: count}
 
 
-@expect_failure("K1269: no request without a stream is stopped")
 def test_long_answers_without_max_tokens_stay_within_the_limit():
     """K1269."""
     tenant = SpendingTenant(1, limit_cents=100)
@@ -170,9 +169,7 @@ def test_long_answers_without_max_tokens_stay_within_the_limit():
     [
         ("stream", 0),
         ("stream", 1),
-        pytest.param(
-            "blocking", 2, marks=expect_failure("K1269: no request without a stream is stopped")
-        ),
+        ("blocking", 2),
     ],
 )
 def test_burst_of_long_answers_is_stopped_near_the_limit(kind, seed):
@@ -265,7 +262,10 @@ def test_output_of_closed_streams_stops_no_request():
 
 
 def test_routers_stop_no_request_that_would_then_be_free():
-    """K1994. Each router subtracted the whole overdraft, so together they stopped all three."""
+    """K1994. Each router subtracted the whole overdraft, so together they stopped all three.
+
+    Only the answer that ends after the limit is reached is withheld.
+    """
     tenant = SpendingTenant(1, limit_cents=100)
 
     async def send_traffic():
@@ -273,8 +273,8 @@ def test_routers_stop_no_request_that_would_then_be_free():
         calls = (tenant.send_request(6000, each, max_output_tokens=None) for each in router_ids)
         await asyncio.gather(*calls)
 
-    tenant.run(send_traffic)
-    assert tenant.codes == {None: 3}
+    assert tenant.run(send_traffic) == 120
+    assert tenant.codes == {None: 2, SPEND_CODE: 1}
 
 
 def test_closed_streams_with_keys_run_to_their_end():
@@ -308,7 +308,6 @@ def test_stopped_request_is_no_refusal():
     assert set(tenant.codes) == {(200, None), (409, SPEND_CODE)}
 
 
-@expect_failure("K1014: late fetches of closed streams without a key exceed a spend limit")
 def test_late_fetches_without_keys_stay_within_the_limit():
     tenant = SpendingTenant(1, limit_cents=30)
 
@@ -389,7 +388,6 @@ def test_prediction_is_not_taken_as_billed_while_a_metro_is_down():
     assert tenant.codes == {None: 1}
 
 
-@expect_failure("K1826: deleted answers still hold a spend limit")
 def test_delete_of_unread_answers_frees_the_limit():
     tenant = SpendingTenant(1, limit_cents=30)
 
@@ -415,3 +413,101 @@ def test_long_answers_beside_reserved_ones_stay_within_the_limit():
         await tenant.send_requests(0.5, 12, token_count=2000, max_output_tokens=2000)
 
     assert tenant.run(send_traffic) <= 200 + len(METROS) * 20
+
+
+async def fetch_statuses(tenant, request_ids, query=""):
+    calls = (
+        tenant.fleet.call(tenant.select_router(), "GET", f"responses/{each}{query}")
+        for each in request_ids
+    )
+    return [each.status for each in await asyncio.gather(*calls)]
+
+
+async def raise_limit(tenant):
+    change = UpdateTenant("tenant", spend_limit_cents=10_000)
+    await commit_change(tenant.fleet.cluster, tenant.select_router(), change)
+    await asyncio.sleep(5)
+
+
+@pytest.mark.parametrize(("idle_s", "query"), [(45, ""), (300, "?stream=true")])
+def test_late_fetches_use_the_whole_limit_and_lose_no_answer(idle_s, query):
+    """K1014. The answers cost twice the limit, and are fetched at once through both metros."""
+    tenant = SpendingTenant(2, limit_cents=30)
+
+    async def send_traffic():
+        await tenant.send_requests(0.1, 200, ["unread without key"], MAX_TOKENS)
+        await asyncio.sleep(idle_s)
+        statuses = await fetch_statuses(tenant, tenant._unread_ids, query)
+        assert set(statuses) == {200, 409}
+        assert 10 <= statuses.count(200) <= 11
+        for delay_s in 0.1, 5, 100:  # An answer that is paid for stays readable.
+            await asyncio.sleep(delay_s)
+            assert await fetch_statuses(tenant, tenant._unread_ids, query) == statuses
+        await raise_limit(tenant)
+        assert set(await fetch_statuses(tenant, tenant._unread_ids, query)) == {200}
+
+    assert tenant.run(send_traffic) == len(tenant._unread_ids) * MAX_REQUEST_CENTS
+
+
+@pytest.mark.parametrize(
+    "fields", [{}, {"background": True}, {"service_tier": "flex", "stream": True}]
+)
+def test_withheld_answers_are_billed_once_the_limit_is_raised(fields):
+    """K1269. Eight answers of 30 cents end together on every router."""
+    tenant = SpendingTenant(3, limit_cents=100)
+    body = {"model": MODEL, "input": "hi", "fake_output_tokens": 3000} | fields
+
+    async def create_response():
+        reply = await tenant.fleet.call(tenant.select_router(), "POST", "responses", body)
+        tenant.codes[reply.body.get("status")] += 1
+        return reply.headers["x-request-id"]
+
+    async def send_traffic():
+        await tenant.send_request(1)
+        await asyncio.sleep(5)
+        tasks = []
+        for _ in range(8):
+            tasks.append(asyncio.create_task(create_response()))
+            await asyncio.sleep(0.7)
+        request_ids = await asyncio.gather(*tasks)
+        assert tenant.codes["completed"] == (0 if "background" in fields else 4)
+        await asyncio.sleep(100)
+        records = (r for e in METROS for r in list_written_usage(tenant.fleet.cluster, e.name))
+        assert sum(each.completion_tokens for each in records) == 1 + 4 * 3000
+        assert sorted(await fetch_statuses(tenant, request_ids)) == [200] * 4 + [409] * 4
+        await raise_limit(tenant)
+        assert await fetch_statuses(tenant, request_ids) == [200] * 8
+
+    assert tenant.run(send_traffic) == 240.01
+
+
+def test_withheld_answers_hold_no_part_of_a_raised_limit():
+    tenant = SpendingTenant(1, limit_cents=100)
+
+    async def send_traffic():
+        await tenant.send_requests(2, 6, token_count=3000, max_output_tokens=None)
+        await asyncio.sleep(90)
+        assert tenant.codes == {None: 4, SPEND_CODE: 8}
+        change = UpdateTenant("tenant", spend_limit_cents=160)
+        await commit_change(tenant.fleet.cluster, tenant.select_router(), change)
+        await asyncio.sleep(5)
+        await tenant.send_request(100)
+
+    assert tenant.run(send_traffic) == 121
+
+
+def test_keyed_and_resumed_streams_are_delivered_at_the_limit():
+    tenant = SpendingTenant(1, limit_cents=30)
+    body = {"model": MODEL, "input": "hi", "fake_output_tokens": 100}
+
+    async def send_traffic():
+        keyed_id = await close_stream(tenant.fleet, tenant.select_router(), body, "key")
+        await asyncio.sleep(60)
+        await tenant.send_request(300)
+        recent_id = await close_stream(tenant.fleet, tenant.select_router(), body, None)
+        change = UpdateTenant("tenant", spend_limit_cents=1)
+        await commit_change(tenant.fleet.cluster, tenant.select_router(), change)
+        await asyncio.sleep(20)
+        assert await fetch_statuses(tenant, [keyed_id, recent_id]) == [200, 200]
+
+    assert tenant.run(send_traffic) == 5

@@ -157,6 +157,9 @@ class ScriptedService:
     ) -> RequestInfo | Outcome:
         return await self.describe(tenant, target_id, key=key, is_poll=True)
 
+    async def admit_delivery(self, outcome: Outcome) -> None:
+        pass
+
     def report_delivery(self, info: RequestInfo, receipt: Receipt, key: KeyProof) -> None:
         self.receipts.append(receipt)
 

@@ -73,8 +73,10 @@ def advance_bill(
     `is_archived` is for an earlier step's `closed_bill`.
     """
     summary, delivery = bill.summary, bill.delivery.merge(delivery)
+    is_newly_erased = delivery.is_erased and not bill.delivery.is_erased
     if delivery.summary:
-        summary, delivery = delivery.summary, replace(delivery, summary=None)
+        summary = replace(delivery.summary, is_withheld=summary.is_withheld)
+        delivery = replace(delivery, summary=None)
     bill, usage = (
         replace(bill, summary=summary, delivery=delivery),
         compute_usage(summary, delivery),
@@ -84,7 +86,7 @@ def advance_bill(
     if is_paid or is_archived or time_s >= bill.closes_journal_s:
         build_record = _build_adjustment if bill.first_record else _build_first_record
         record = build_record(bill, usage)
-        if record if is_archived else bill.outlasts_journal and not is_paid:
+        if (record or is_newly_erased) if is_archived else bill.outlasts_journal and not is_paid:
             billed = usage or bill.first_record or record
             return BillStep(None, record, replace(bill, first_record=billed))
         return BillStep(None, record)
@@ -120,6 +122,13 @@ def compute_spend_change(bill: Bill, step: BillStep, *, is_new: bool) -> SpendCh
     )
 
 
+def compute_unreserved_cost(bill: Bill) -> int:
+    """Return what a whole delivery would add to the costs that spend limits count for `bill`."""
+    if bill.delivery.is_complete or _is_held(bill):
+        return 0
+    return max(0, bill.summary.compute_max_cost() - _compute_delivered_cost(bill))
+
+
 def compute_payment(
     bill: Bill, record: UsageRecord, late_summary: OutcomeSummary | None = None
 ) -> Payment | None:
@@ -141,17 +150,28 @@ def compute_payment(
     return Payment(record.node_id, record.model, record.finished_at, work)
 
 
-def _compute_open_cost(bill: Bill | None) -> int:
-    """Without a key, a stream that was not resumed counts as stopped by its user.
+def _is_held(bill: Bill) -> bool:
+    """Return whether spend limits count the whole answer, so that it can always be fetched.
 
-    A failure's tokens cannot be fetched, so its first record has all that were delivered.
+    Without a key, a stream that was not resumed counts as stopped by its user. A failure's tokens
+    cannot be fetched, so its first record has all that were delivered.
     """
-    if not bill or (
-        bill.first_record and not (bill.summary.is_keyed and bill.summary.is_completion)
-    ):
+    summary = bill.summary
+    if summary.is_withheld or (bill.delivery.is_erased and not summary.ordered_tokens):
+        return False
+    return not bill.first_record or (summary.is_keyed and summary.is_completion)
+
+
+def _compute_delivered_cost(bill: Bill) -> int:
+    usage = compute_usage(bill.summary, bill.delivery)
+    return usage.cost_nano_usd if usage else 0
+
+
+def _compute_open_cost(bill: Bill | None) -> int:
+    if not bill:
         return 0
-    billed_cost = bill.first_record.cost_nano_usd if bill.first_record else 0
-    return max(0, bill.summary.compute_max_cost() - billed_cost)
+    cost = bill.summary.compute_max_cost() if _is_held(bill) else _compute_delivered_cost(bill)
+    return max(0, cost - (bill.first_record.cost_nano_usd if bill.first_record else 0))
 
 
 def _build_first_record(bill: Bill, usage: UsageRecord | None) -> UsageRecord:

@@ -107,6 +107,8 @@ class OutcomeSummary(msgspec.Struct, frozen=True, omit_defaults=True):
     """If set, the holder counts the cost only up to this, and the request's owner the excess."""
     claimed_cost: int | None = None
     """Set while the tokenizer's count is pending, which can raise the cost up to this."""
+    is_withheld: bool = False
+    """As `Outcome.is_withheld`. It is billed only once it is delivered, also if it was ordered."""
 
     @property
     def is_completion(self) -> bool:
@@ -123,10 +125,14 @@ class OutcomeSummary(msgspec.Struct, frozen=True, omit_defaults=True):
         counts = total.prompt_tokens, total.cached_tokens, token_count
         return max(self.claimed_cost or 0, rates.compute_cost(*counts) if rates else 0)
 
+    def compute_held_cost(self) -> int:
+        """Return what the new outcome counts against its spend limits."""
+        return 0 if self.is_withheld else self.compute_max_cost()
+
     def compute_excess_cost(self) -> int:
         if self.reserved_cost is None:
             return 0
-        return max(0, self.compute_max_cost() - self.reserved_cost)
+        return max(0, self.compute_held_cost() - self.reserved_cost)
 
 
 class Delivery(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -140,10 +146,12 @@ class Delivery(msgspec.Struct, frozen=True, omit_defaults=True):
     """The wall time of the last growth. No count depends on it."""
     summary: OutcomeSummary | None = None
     """The tokenizer's late count, which replaces a summary that has a `claimed_cost`."""
+    is_erased: bool = False
+    """The text is deleted, so only a delivery that has begun can still be billed."""
 
     @property
     def is_empty(self) -> bool:
-        return not (self.token_counts or self.is_complete or self.summary)
+        return not (self.token_counts or self.is_complete or self.summary or self.is_erased)
 
     def merge(self, other: "Delivery") -> "Delivery":
         """Return the least delivery that includes both, whatever their order and repetition."""
@@ -153,9 +161,8 @@ class Delivery(msgspec.Struct, frozen=True, omit_defaults=True):
         for attempt, token_count in other.token_counts.items():
             token_counts[attempt] = max(token_count, token_counts.get(attempt, 0))
         is_complete = self.is_complete or other.is_complete
-        merged = Delivery(
-            token_counts, is_complete, self.delivered_at, self.summary or other.summary
-        )
+        summary, is_erased = self.summary or other.summary, self.is_erased or other.is_erased
+        merged = Delivery(token_counts, is_complete, self.delivered_at, summary, is_erased)
         if merged == self:
             return self
         return replace(merged, delivered_at=max(self.delivered_at, other.delivered_at))
@@ -187,11 +194,14 @@ def _count_usage(outcome: OutcomeSummary, delivery: Delivery) -> UsageRecord | N
         ),
         default=0,
     )
-    if outcome.condition is BillingCondition.TOKENS and not received_tokens:
+    if not received_tokens and (
+        outcome.condition is BillingCondition.TOKENS or outcome.is_withheld
+    ):
         return None
     if outcome.condition is BillingCondition.CALL and not delivery.token_counts:
         return None
-    token_count = min(max(received_tokens, outcome.ordered_tokens), outcome.max_tokens)
+    ordered_tokens = 0 if outcome.is_withheld else outcome.ordered_tokens
+    token_count = min(max(received_tokens, ordered_tokens), outcome.max_tokens)
     if is_completion and token_count == total.completion_tokens:
         return total
     generated_count = min(token_count, total.completion_tokens)

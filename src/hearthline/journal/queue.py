@@ -230,7 +230,7 @@ async def plan_bill_update(
             _plan_bill(plan, request_id, stored, delivery, page.time_s)
         elif closed_bill:
             step = advance_bill(closed_bill, delivery, page.time_s, is_archived=True)
-            if step.record:
+            if step.closed_bill:
                 _add_step(plan, request_id, closed_bill, delivery, step, is_new=False)
     return plan
 

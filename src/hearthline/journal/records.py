@@ -192,6 +192,10 @@ class Outcome(Stored, frozen=True):
     key_status: KeyStatus = KeyStatus.WON
     expires_journal_s: float = math.inf
     """Its commit sets this. It applies only to that journal's copy, and not to the archive's."""
+    has_spend_limit: bool = False
+    """Whether it counts against a spend limit while it is unread."""
+    is_withheld: bool = False
+    """Whether a spend limit was reached when it completed, so that each delivery must ask again."""
 
 
 class Receipt(Stored, frozen=True):

@@ -10,7 +10,7 @@ from http import HTTPStatus
 
 from hearthline.billing.usage import Delivery, OutcomeSummary
 from hearthline.journal.outcomes import MAX_OPEN_BILL_S
-from hearthline.journal.records import Receipt, RequestInfo
+from hearthline.journal.records import Outcome, Receipt, RequestInfo
 from hearthline.protocol.errors import RequestError
 from hearthline.protocol.request_ids import parse_metro
 from hearthline.registry.key_proofs import KeyProof
@@ -69,6 +69,11 @@ class ReceiptSender:
                 await self._writer.add_receipt(request_id, receipt).wait()
         except TimeoutError:
             raise RequestError(failures.JOURNAL_UNAVAILABLE) from None
+
+    def record_erasure(self, outcome: Outcome) -> None:
+        """Release what a deleted answer of this metro holds of its spend limits."""
+        if outcome.has_spend_limit:
+            self._writer.add_delivery(outcome.info.request_id, Delivery(is_erased=True))
 
     async def wait_for_receipts(self, timeout_s: float) -> None:
         if tasks := [task for task in (*self._queries, self._writer.task) if task]:

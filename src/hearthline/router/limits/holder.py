@@ -183,10 +183,14 @@ class LeaseHolder:
         holding.offered_at = self._runtime.get_time()
         return holding
 
+    def is_near_limit(self, quota: Quota) -> bool:
+        holding, limit = self._holdings.get(quota), self._quotas.get_limit(quota)
+        return bool(limit and isinstance(holding, SpendHolding) and holding.is_near_limit(limit))
+
     def report_running_costs(self, quota: Quota, costs: dict[int, int]) -> None:
         """Send `costs` as `SpendReport.running_costs` at once, if `quota` is near its limit."""
-        holding, limit = self.open_spend_holding(quota), self._quotas.get_limit(quota)
-        if holding and limit and holding.is_near_limit(limit) and not holding.is_renewing:
+        holding = self.open_spend_holding(quota)
+        if holding and self.is_near_limit(quota) and not holding.is_renewing:
             holding.running_costs = costs
             self._new_holdings[quota] = holding
 
@@ -196,6 +200,11 @@ class LeaseHolder:
         return (
             holding.take_known_cost() - limit if limit and isinstance(holding, SpendHolding) else 0
         )
+
+    def select_spend_coordinator(self, tenant: str) -> str:
+        """Return the coordinator's metro."""
+        metros = self._list_spend_metros(self._first_routers.list_metros())
+        return select_coordinator(tenant, metros or (self._first_routers.metro,))
 
     async def return_leases(self) -> None:
         """Report the spend limits' final use, so that the rest of their leases is free at once."""
@@ -347,11 +356,15 @@ class LeaseHolder:
         if limit and balance < compute_first_allowances(limit, hint) / self._metro_count:
             self._low_balances[quota] = limit, balance
 
+    def _list_spend_metros(self, metros: list[str]) -> tuple[str, ...]:
+        now, failed = self._runtime.get_time(), self._failed_metros
+        return tuple(each for each in metros if now < failed.get(each, now) + _SPEND_FAILOVER_S)
+
     def _start_renewals(self, holdings: Sequence[Holding]) -> list[asyncio.Task[None]]:
-        all_metros, now = self._first_routers.list_metros(), self._runtime.get_time()
+        all_metros = self._first_routers.list_metros()
         self._metro_count, failed = len(all_metros), self._failed_metros
         rate_metros = tuple(each for each in all_metros if each not in failed)
-        spend_metros = tuple(e for e in all_metros if now < failed.get(e, now) + _SPEND_FAILOVER_S)
+        spend_metros = self._list_spend_metros(all_metros)
         batches = collections.defaultdict[str, list[Holding]](list)
         for holding in holdings:
             if not holding.is_renewing:

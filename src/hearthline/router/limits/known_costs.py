@@ -1,4 +1,4 @@
-"""A lower bound on a spend limit's use, which alone may stop a request.
+"""A lower bound on a spend limit's use, which alone may stop a request or withhold an answer.
 
 `SpendLedger.get_used` is an upper bound. It has reservations, and can count a request twice.
 """
@@ -34,8 +34,11 @@ class KnownCosts:
     def __init__(self) -> None:
         self._polls = collections.deque([(-math.inf, 0)], _MAX_POLL_COUNT)
         """The end time and the billed cost of each recent poll."""
-        self._requests: dict[int, _RequestCost] = {}
-        """By reservation ID, so that an adopter's report replaces that of the earlier owner."""
+        self._requests: dict[int | str, _RequestCost] = {}
+        """By reservation ID, so that an adopter's report replaces that of the earlier owner.
+
+        An admitted delivery has its request's ID.
+        """
         self._total, self._computed_at = 0, -math.inf
 
     def add_poll(self, billed_cost: int, now: float) -> None:
@@ -50,6 +53,15 @@ class KnownCosts:
         for key, cost in finished_costs.items():
             running_at = earlier.running_at if (earlier := self._requests.get(key)) else -math.inf
             self._requests[key] = _RequestCost(running_at, cost, now, True)
+
+    def has_delivery(self, request_id: str) -> bool:
+        return request_id in self._requests
+
+    def add_delivery(self, request_id: str, cost: int, now: float) -> None:
+        """Count `cost`, which is billed after `now`. A repeat changes nothing."""
+        if request_id not in self._requests:
+            self._requests[request_id] = _RequestCost(now + _MAX_REPORT_DELAY_S, cost, now, True)
+            self._total += cost
 
     def compute_total(self, now: float) -> int:
         """Return the highest sum that any poll gives, in nano-USD."""

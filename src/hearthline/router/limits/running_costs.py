@@ -2,6 +2,7 @@
 
 Admission cannot know an answer's length, so the owner reserves further output while it is
 generated. Reservations only refuse new requests. A stop depends on `KnownCosts` alone.
+An answer without a stream runs to its end, and `DeliveryLimits` decides whether it is delivered.
 """
 
 import asyncio
@@ -10,10 +11,13 @@ import heapq
 import math
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from hearthline.billing.spend import Reservation, get_period
 from hearthline.billing.usage import OutcomeSummary
 from hearthline.journal.records import Mode, Record, Work
 from hearthline.router import failures
+from hearthline.router.limits.delivery_limits import DeliveryLimits
 from hearthline.router.limits.holder import MIN_RENEWAL_INTERVAL_S, LeaseHolder
 from hearthline.router.limits.quotas import Quota, list_reserved_quotas, restore_charge
 from hearthline.router.requests import events
@@ -40,14 +44,21 @@ class _ExcessCost(NamedTuple):
 
 class RunningCosts:
     def __init__(
-        self, dependencies: Dependencies, requests: RequestTable, holder: LeaseHolder
+        self,
+        dependencies: Dependencies,
+        requests: RequestTable,
+        holder: LeaseHolder,
+        deliveries: DeliveryLimits,
     ) -> None:
+        self._runtime = dependencies.runtime
         self._membership = dependencies.membership
+        self._deliveries = deliveries
         self._requests = requests
         self._holder = holder
         self._excess_costs: dict[str, _ExcessCost] = {}
         """By request ID."""
         dependencies.usage_listeners.append(self._finish_request)
+        dependencies.outcome_checks.append(self._start_outcome_check)
 
     async def repeat_reservations(self) -> None:
         """Keep each reservation ahead of its output, and stop the requests that have no more."""
@@ -107,6 +118,26 @@ class RunningCosts:
                 kind = quota.get_scope_kind(reservation.key_id)
                 request.handle_event(events.Failed(failures.SPEND_LIMIT_STOPS[kind]))
 
+    def _start_outcome_check(self, summary: OutcomeSummary) -> asyncio.Task[OutcomeSummary] | None:
+        """Near a limit, ask whether a completion that has outgrown its reservation is withheld."""
+        request = self._requests.by_id.get(summary.total.request_id)
+        reservation = request.state.record.reservation if request else None
+        if not (request and reservation and summary.is_completion and _can_be_withheld(request)):
+            return None
+        cost = restore_charge(request.context.work).compute_cost(summary.total.completion_tokens)
+        if cost <= reservation.cost_nano_usd or not any(
+            map(self._holder.is_near_limit, list_reserved_quotas(reservation))
+        ):
+            return None
+
+        async def check_outcome() -> OutcomeSummary:
+            is_admitted = await self._deliveries.admit_outcome(
+                request.info, summary.compute_max_cost()
+            )
+            return replace(summary, is_withheld=not is_admitted)
+
+        return self._runtime.spawn_task(check_outcome())
+
     def _finish_request(self, work: Work, record: Record, summary: OutcomeSummary) -> None:
         """Replace the request's predicted excess with its final one, in the same report."""
         excess = self._excess_costs.pop(work.info.request_id, None)
@@ -116,7 +147,11 @@ class RunningCosts:
             for quota in list_reserved_quotas(record.reservation):
                 if holding := self._holder.open_spend_holding(quota):
                     holding.finish_excess_cost(predicted_cost, period, cost)
-                    if excess and len(holding.finished_costs) < _MAX_REPORTED_COUNT:
+                    if (
+                        excess
+                        and not summary.is_withheld
+                        and len(holding.finished_costs) < _MAX_REPORTED_COUNT
+                    ):
                         known_cost = _compute_known_cost(excess.request, summary)
                         holding.finished_costs[record.reservation.reservation_id] = known_cost
 
@@ -129,10 +164,17 @@ def _is_running(request: OwnedRequest) -> bool:
     return request.state.phase is Phase.RUNNING and not request.state.failure
 
 
+def _can_be_withheld(request: OwnedRequest) -> bool:
+    """A batch's line could not be fetched later, and a conversation must get each of its turns."""
+    policy, info = request.state.policy, request.info
+    is_followed = policy.is_relayed and request.readers.streams
+    return not (policy.is_streamed or is_followed or info.batch_id or info.is_turn)
+
+
 def _will_be_billed(request: OwnedRequest) -> bool:
     """Return False for a closed stream, whose further output nobody may ever receive."""
-    is_ordered = request.info.mode is Mode.BACKGROUND
-    return _is_running(request) and (is_ordered or bool(request.readers.waiters))
+    is_awaited = request.info.mode is Mode.BACKGROUND or bool(request.readers.waiters)
+    return _is_running(request) and is_awaited and not _can_be_withheld(request)
 
 
 def _compute_known_cost(request: OwnedRequest, summary: OutcomeSummary) -> int:

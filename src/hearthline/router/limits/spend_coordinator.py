@@ -5,6 +5,9 @@ import contextlib
 import itertools
 import math
 from collections.abc import Iterable, Sequence
+from typing import Annotated
+
+import msgspec
 
 from hearthline.archive.months import get_month
 from hearthline.billing.spend import MetroCosts, get_period
@@ -16,7 +19,7 @@ from hearthline.router.billing.metering import MAX_SCAN_AGE_S, Metering, SpendAn
 from hearthline.router.limits.leases import Lease, Report, Settlement
 from hearthline.router.limits.quotas import Quota, Quotas, select_coordinator
 from hearthline.router.limits.spend_ledger import SpendLedger, SpendState
-from hearthline.router.metros.first_routers import FirstRouters
+from hearthline.router.metros.first_routers import FirstRouterMethod, FirstRouters
 from hearthline.router.registry.changes import ChangedNames
 from hearthline.router.registry.follower import RegistryFollower
 from hearthline.router.rpc.methods import PeerUnavailableError
@@ -52,6 +55,21 @@ _HINT_STEP = 0.75
 """The registry's cost is raised once the remainder has fallen to this share of its own."""
 _HINT_INTERVAL_S = 30.0
 """The least time between two writes of costs to the registry, unless a limit needs one at once."""
+_FIRST_POLL_TIMEOUT_S = 3.0
+"""How long after a ledger's creation a delivery waits for the month's costs."""
+
+
+class UnreservedCost(msgspec.Struct, frozen=True):
+    """What the delivery of an answer would add to the spend limits `quotas`."""
+
+    request_id: Annotated[str, msgspec.Meta(max_length=200)]
+    quotas: Annotated[list[Quota], msgspec.Meta(max_length=3)]
+    cost_nano_usd: int
+
+
+ADMIT_COST = FirstRouterMethod[UnreservedCost, list[Quota]](
+    "admit_cost", UnreservedCost, list[Quota]
+)
 
 
 class SpendCoordinator:
@@ -84,6 +102,7 @@ class SpendCoordinator:
         self._task: asyncio.Task[None] | None = None
         """The background task, which runs while there is a ledger."""
         registry.add_listener(self._check_changed_limits)
+        first_routers.register_handler(ADMIT_COST, self._admit_cost)
 
     async def renew_leases(self, name: str, reports: Sequence[Report]) -> list[Lease | None]:
         """Return a lease for each of `reports`, after the journal has the ones that have grown."""
@@ -99,6 +118,29 @@ class SpendCoordinator:
         ledgers = {quota: self._ledgers[quota] for quota in leases}
         await self._write_ledgers(ledgers)
         return [leases.get(q) if self._ledgers.get(q) is ledgers.get(q) else None for q in quotas]
+
+    async def _admit_cost(self, request: UnreservedCost, _: str) -> list[Quota]:
+        """Return the limits that the known costs have reached. Without any, count the cost."""
+        await self._open_ledgers(request.quotas)
+        get_time, request_id = self._runtime.get_time, request.request_id
+        ledgers = {each: self._ledgers[each] for each in request.quotas if each in self._ledgers}
+        for ledger in ledgers.values():
+            ledger.reported_at = get_time()
+            while get_time() < ledger.created_at + _FIRST_POLL_TIMEOUT_S and not (
+                ledger.state.is_known and ledger.polled_at > -math.inf
+            ):
+                await asyncio.sleep(_POLL_CHECK_INTERVAL_S)
+        now = get_time()
+        reached_quotas = [
+            quota
+            for quota, ledger in ledgers.items()
+            if not ledger.known_costs.has_delivery(request_id)
+            and (limit := self._quotas.get_limit(quota)) is not None
+            and max(ledger.compute_known_cost(now), ledger.state.settlement.billed) >= limit
+        ]
+        for ledger in () if reached_quotas else ledgers.values():
+            ledger.known_costs.add_delivery(request_id, request.cost_nano_usd, now)
+        return reached_quotas
 
     async def _open_ledgers(self, quotas: Iterable[Quota]) -> None:
         """Read the ledgers that are not in memory.

@@ -79,12 +79,17 @@ class SpendLedger:
         self.polled_at = self.hinted_at = -math.inf
         self._polled_total = 0
         """A lower bound on `get_used`, which also has the requests that no holder has reported."""
-        self._answer_count = self._first_hint = 0
+        self._known_total = self._answer_count = self._first_hint = 0
         self._decayed_at = now
 
     def get_used(self) -> float:
         """Return the highest cost that the month's admitted requests can have."""
-        return max(self._sum_reported_costs(), self._polled_total)
+        return max(self._sum_reported_costs(), self._polled_total, self._known_total)
+
+    def compute_known_cost(self, now: float) -> int:
+        """Return the least cost that the month will have. No lease is granted for it."""
+        self._known_total = self.known_costs.compute_total(now)
+        return self._known_total
 
     def sum_expired_leases(self, wall_time: float) -> float:
         """Return what failed holders may have reserved. It counts as spent until it is settled."""
@@ -107,7 +112,7 @@ class SpendLedger:
             self._continue_from(max(earlier_used, report.known_used) + report.used, wall_time)
         self._add_demand(holder, report.offered, now)
         self.known_costs.add_report(spend.running_costs, spend.finished_costs, now)
-        known_cost = self.known_costs.compute_total(now)
+        known_cost = self.compute_known_cost(now)
         if not state.is_known:
             return None
         amount = (

@@ -237,6 +237,7 @@ class Resolver:
             # Also for a tombstone: the delete that wrote it may have failed before its last step.
             await self._journal.erase_request(query.request_id, outcome)
             if not outcome.is_deleted:
+                self.receipts.record_erasure(outcome)
                 return
         if outcome.is_deleted:
             raise RequestError(failures.DELETED)

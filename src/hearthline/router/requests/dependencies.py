@@ -46,6 +46,10 @@ class Dependencies:
         default_factory=list
     )
     """Called after the outcome's commit of an accepted request that a limit counts."""
+    outcome_checks: list[Callable[[OutcomeSummary], asyncio.Task[OutcomeSummary] | None]] = field(
+        default_factory=list
+    )
+    """Called before the commit of a completion with a spend limit. A task can withhold it."""
     late_count_listeners: list[Callable[[asyncio.Task[OutcomeSummary]], None]] = field(
         default_factory=list
     )

@@ -235,6 +235,9 @@ class RequestService(Protocol):
         happened. For another request this returns, and the outcome shows it.
         """
 
+    async def admit_delivery(self, outcome: Outcome) -> None:
+        """Raise if a spend limit withholds `outcome`. Call this before its text is written."""
+
     def report_delivery(self, info: RequestInfo, receipt: Receipt, key: KeyProof) -> None:
         """Bill what has been written to a client. No other method counts as a delivery."""
 

@@ -211,6 +211,7 @@ class JournalEffects:
         if reservation := state.record.reservation:
             is_short = outcome.finished_at - outcome.info.created_at < _MAX_SHORT_REQUEST_S
             cost = None if is_short else reservation.cost_nano_usd
+            outcome = replace(outcome, has_spend_limit=not outcome.failure)
             summary = replace(
                 summary,
                 reserved_period=reservation.period,
@@ -228,21 +229,38 @@ class JournalEffects:
             context.work, summary, self.progress, output, home if attempt.output_bytes else None
         )
         if not (count := recounter.start_count(bill)):
-            self._write_outcome(outcome, recounter.estimate_bill(bill))
+            self._check_outcome(outcome, recounter.estimate_bill(bill))
             return
-        self._count, context.has_write = count, True
-        self._recount = dependencies.runtime.spawn_task(recounter.wait_for_count(bill, count))
-        self._recount.add_done_callback(functools.partial(self._finish_recount, outcome))
+        self._count = count
+        recount = dependencies.runtime.spawn_task(recounter.wait_for_count(bill, count))
+        self._await_summary(recount, functools.partial(self._check_outcome, outcome))
+
+    def _check_outcome(self, outcome: Outcome, summary: OutcomeSummary) -> None:
+        checks = self.context.dependencies.outcome_checks if outcome.has_spend_limit else ()
+        for start_check in checks:
+            if check := start_check(summary):
+                self._await_summary(check, functools.partial(self._write_outcome, outcome))
+                return
+        self._write_outcome(outcome, summary)
+
+    def _await_summary(
+        self, task: asyncio.Task[OutcomeSummary], proceed: Callable[[OutcomeSummary], None]
+    ) -> None:
+        self._recount, self.context.has_write = task, True
+        task.add_done_callback(functools.partial(self._finish_recount, proceed))
 
     @contain_errors
-    def _finish_recount(self, outcome: Outcome, recount: asyncio.Task[OutcomeSummary]) -> None:
+    def _finish_recount(
+        self, proceed: Callable[[OutcomeSummary], None], recount: asyncio.Task[OutcomeSummary]
+    ) -> None:
         if self._recount and not recount.cancelled():
             self._recount, self.context.has_write = None, False
-            self._write_outcome(outcome, recount.result())
+            proceed(recount.result())
 
     def _write_outcome(self, outcome: Outcome, summary: OutcomeSummary) -> None:
         dependencies, state = self.context.dependencies, self.context.state
         self.usage = summary.total
+        outcome = replace(outcome, is_withheld=True) if summary.is_withheld else outcome
         send = functools.partial(
             dependencies.journal.finalize_request,
             VersionedRecord(
