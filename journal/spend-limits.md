@@ -23,7 +23,6 @@ Admission knows neither an answer's length nor whether its client will stay. Eve
 | The mean output, as in release 0.9.0 | 38.4 cents under a limit of 5 |
 | The worst case, and every unread answer until it expires | It kept the bound, but refused 8 of 24 calls under a limit of $10 ([K1720](bugs/K1720.md)), and blocked tenants at 0.1% and 0.04% of their limits ([K1722](bugs/K1722.md), [K1723](bugs/K1723.md)) |
 | Six times the output so far, and only keyed unread answers | 190% and 330% of the limit in two tests ([K1269](bugs/K1269.md), [K1014](bugs/K1014.md)), and refusals from 15% on ([K1823](bugs/K1823.md), [K1665](bugs/K1665.md)) |
-| A fetch reserves when it is delivered | Not built. At the limit it must be refused until the month ends, which outlasts the retention. That breaks P2: a fetch works for the retention |
 | Billing no more than the limit | Not built. Late fetches would be free without a bound, and their homes unpaid |
 | Ending a stream with `finish_reason: "length"` | Not built. A client would take a cut answer for a whole one |
 | Stopping requests once the reservations reach the limit | A router's restart stopped 26 of 30 requests, with 15% of the limit billed ([K1990](bugs/K1990.md)) |
@@ -32,7 +31,7 @@ Admission knows neither an answer's length nor whether its client will stay. Eve
 
 **Why a request must be able to fail.** Suppose that every admitted request completes, and that a tenant below 90% is always admitted. A burst of answers of unknown length is then admitted whole, and costs any amount.
 
-Likewise, each committed answer can be fetched and billed, so unread answers force either a refusal below 90% ([K1665](bugs/K1665.md)) or an excess ([K1014](bugs/K1014.md)). Only a failure before the commit avoids both. But a keyed request must run to its end, and an owner cannot tell a closed stream from a lost forwarder. So both bugs remain.
+Likewise, each committed answer can be fetched and billed, so unread answers force either a refusal below 90% ([K1665](bugs/K1665.md)) or an excess ([K1014](bugs/K1014.md)). Only a failure before the commit avoids both. But a keyed request must run to its end, and an owner cannot tell a closed stream from a lost forwarder. The remaining choice is to [withhold the delivery](#withheld-answers).
 
 `router/limits/running_costs.py` reserves the output:
 
@@ -50,6 +49,22 @@ The ledger's sum is an upper bound, which suits a retryable refusal. A stop is i
 - No request without a stream stops. It would be free, so routers that decided at once stopped all of them ([K1994](bugs/K1994.md)). A closed stream's output does not count ([K1993](bugs/K1993.md)).
 - A stream stops if that sum reaches the limit even without it, so a sole one finishes.
 
+## Withheld answers
+
+Three rules cannot all hold: the limit is kept, a tenant below it is admitted, and every committed answer is delivered and billed on demand. Stopping or cancelling requests destroyed answers ([K1991](bugs/K1991.md), [K1994](bugs/K1994.md)). So the third rule yields, where no reservation covers the answer, and without destroying it.
+
+`router/limits/delivery_limits.py` asks the tenant's coordinator before such a delivery. That admits it if the known costs are below the limit, and adds its cost to them. One router decides in order, so the limit is exceeded by at most one answer, and nothing is withheld below it. The lower bound suits this, because a blocking call cannot be retried for free.
+
+- **A long answer without a stream** is decided by its owner before the commit, and only from 90% of the limit on. It otherwise counts in no known cost while it runs, since it may never be billed.
+- **A late fetch** reads its bill first, so a paid answer is never withheld. A resume within 30 s of the outcome reads nothing.
+- **Unknown means deliver.** After 1 s at the owner or 5 s for a fetch, and with a coordinator of release 0.9.0, the answer is delivered and billed.
+
+| Option | Result |
+|---|---|
+| Withhold late fetches of keyed streams too, instead of counting them | It ends [K1665](bugs/K1665.md). But in `test_keyed_and_resumed_streams_are_delivered_at_the_limit` the keyed fetch got 409, and a key exists to recover an answer after a network's failure. Not kept |
+| Reserve a late fetch from the holder's lease | Not built. A lease is a third of the remainder, so a burst of fetches would get refusals far below the limit |
+| Withhold a batch's line or a conversation's turn | Not built. A line's text is erased once the batch has ended, and a conversation must get each completed turn |
+
 ## Measurements
 
 These are single runs of independent model-written reproductions, with real routers and fake engines on one machine.
@@ -66,6 +81,8 @@ These are single runs of independent model-written reproductions, with real rout
 ## Costs
 
 - A request without a low `max_tokens` can fail at the limit. Release 0.9.0 promised that this never happens.
+- A fetch by ID can get 409 at the limit. Release 0.9.0 delivered and billed it. A withheld answer that expires was computed for nothing, and its home is not paid.
+- Near a limit, a long answer without a stream waits one round trip to the coordinator. A late fetch of a tenant with a limit reads the journal once more.
 - The lower bound lacks the prompts of running requests, and the output of those within their reservations. So beside long answers, the limit can be exceeded by those reservations ([K1269](bugs/K1269.md)).
 - After a router's crash, its requests' excess counts twice for about 80 s in the upper bound, and its lease is unusable ([K1663](bugs/K1663.md)).
 - A coordinator writes to the journal when a lease grows, and about every 15 s for a limit that is in use. A tenant without a spend limit causes no write, and one attribute read for each request twice a second.

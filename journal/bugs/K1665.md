@@ -6,7 +6,7 @@
 
 **Issue:** The unread answers of closed streams with an `Idempotency-Key` count against a spend limit until they expire
 
-**Workaround:** Cancel a request whose stream you close
+**Workaround:** Cancel or delete a request whose stream you close
 
 **Found by:** a review of the fixes to spend limits
 
@@ -14,8 +14,9 @@
 
 **Cause:** The unread part of a keyed answer can be fetched and billed until it expires, so it counts against the limit.
 
-**Why it remains:** A router cannot know whether such an answer will be fetched.
+**Why it remains:** A router cannot know whether such an answer will be fetched. It must either count it, withhold it at the limit, or exceed the limit. A retryable refusal of a new request loses least.
 
 **Test:** `tests/simulator/test_spend_conservation.py::test_abandoned_streams_with_keys_do_not_block_their_tenant`
 
 **Failed attempts:** Cancelling a request without a client, once unread answers held a tenth of the limit, freed the rest of the limit. It was removed, because a keyed request must run to its end ([K1991](K1991.md)).
+Treating keyed answers like those of [K1014](K1014.md) passed this bug's test. But a keyed client that came back at the limit got 409 instead of its answer, which failed `test_keyed_and_resumed_streams_are_delivered_at_the_limit`.

@@ -1,18 +1,16 @@
 # K1826: Deleted answers still hold a spend limit
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 2
-
-**Issue:** The delete of an unread answer with an `Idempotency-Key` does not free its share of a spend limit
-
-**Workaround:** Cancel a request whose stream you close, or raise the limit
 
 **Found by:** an independent model-run test of an unreleased fix
 
 **Symptom:** 13 keyed streams were closed and deleted. With 0.011 of 10 cents billed, every call got 429. This is a regression from release 0.9.0.
 
-**Cause:** A delete does not end the open cost of [K1665](K1665.md).
+**Cause:** A delete did not end the open cost of [K1665](K1665.md).
+
+**Fix:** A delete adds an entry to the bill's queue, which releases the unread part. The bill stays open for a reader that has already begun. The limit is free again with the next settlement.
 
 **Test:** `tests/simulator/test_spend_conservation.py::test_delete_of_unread_answers_frees_the_limit`
 
