@@ -30,11 +30,21 @@ A response's text expires, and with it the name of its conversation. So its metr
 
 ## An SDK's automatic retry
 
-OpenAI's SDKs send no idempotency key, but mark a retry with `x-stainless-retry-count`. An equal body alone is no evidence: a user can say "yes" twice, and the second call can be refused once.
-So a marked retry gets the result of the conversation's last call only with more evidence: that turn is still pending, or it has ended within 4 s and the connection is new. A lost reply ends its connection, and a refusal does not.
+OpenAI's SDKs send no idempotency key, but mark a retry with `x-stainless-retry-count`. An equal body alone is no evidence: a user can say "yes" twice, and the second call can fail once.
 
-The first design matched any of 16 calls for 30 s. An SDK closes a connection that is idle for 4 s, so a long `retry-after` made a new turn get an old answer.
-Three cases remain wrong ([K1740](bugs/K1740.md), [K1741](bugs/K1741.md), [K1821](bugs/K1821.md)). To the router, each looks like a case that is right, so only an idempotency key prevents them all.
+| A marked retry gets the result of | Result |
+|---|---|
+| No call, as in 0.9.0 | Each router's death appends and bills its running turns twice |
+| Any of 16 equal calls within 30 s, on a new connection | A long `retry-after` closed the connection, and a new turn got an old answer ([K1740](bugs/K1740.md)) |
+| The last call, while it runs, or for 4 s on a new connection | Still wrong for two equal calls in a row, and for concurrent ones ([K1821](bugs/K1821.md)) |
+| A call whose reply, by a cookie, the client has not received | Not built. Node's `fetch` keeps no cookies, a new client has none, and concurrent calls share one |
+| **A turn that no call has claimed in the document** | Chosen |
+
+A wrong answer is worse than a duplicate, so the router no longer guesses. A turn's own call claims it in the write that appends it, at no further cost. A retry waits for an equal unclaimed turn, gives its call 2 s, and then claims it.
+The conditional write decides, so neither a timer nor a paused router can give one turn to two calls. A call that loses gets a retryable 503.
+
+This covers the seconds for which a turn runs, on any connection and router. It gives up the milliseconds between the last write and the reply's arrival, where no evidence exists ([K1741](bugs/K1741.md)).
+In the sweep, that is one fault at one call for each of three operations. The other cost is that the retry of a refused call waits for equal running turns.
 
 ## Long chains
 

@@ -1,17 +1,17 @@
-# K1821: The retry of a refused turn can get an equal concurrent turn
+# K1821: The retry of a refused turn could get an equal concurrent turn
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 2
 
-**Issue:** If one of several equal, concurrent turns of a conversation without keys is refused, the SDK's retry can get another one's response instead of its own
-
-**Workaround:** Give each turn an `Idempotency-Key`
-
 **Found by:** an independent model-run test of the fix of [K1233](K1233.md), which caused it
 
-**Cause:** A retry joins an equal pending turn on any connection. The conversation does not know whether that turn's own call is still connected.
+**Symptom:** Three equal, concurrent turns, of which a rate limit refused one, gave two responses.
 
-**Test:** `tests/simulator/test_conversation_jobs.py::test_retry_of_a_refused_call_is_not_taken_for_an_equal_concurrent_turn`
+**Cause:** A retry joined an equal pending turn, although that turn's own call was still connected.
 
-**Failed attempts:** None was built. Requiring a new connection prevents most cases. But behind a load balancer, each router's death then appends its running turns twice, which we judged more common.
+**Fix:** Only the call that [claims a turn](../owed-conversation-work.md#an-sdks-automatic-retry) in the document returns it.
+
+**Cost:** Such a retry starts after the equal turns have ended, and sees them in its history.
+
+**Test:** `tests/simulator/test_sdk_retries.py::test_retry_of_a_refused_call_is_not_taken_for_an_equal_concurrent_turn`, and `test_no_two_calls_get_one_turn`

@@ -276,13 +276,12 @@ async def test_keyed_repeat_of_an_addition_may_order_its_keys_differently(sdk, c
 
 
 async def test_retry_after_a_refusal_is_not_taken_for_an_equal_earlier_call(sdk, conversation_id):
-    """Its connection is still open. The fault sweep has the retry after a lost reply."""
     await add_text(sdk, conversation_id, "yes")
     await add_text(sdk, conversation_id, "yes", extra_headers={"x-stainless-retry-count": "1"})
     assert await list_texts(sdk, conversation_id) == ["yes", "yes"]
 
 
-@expect_failure("K1741: on an open connection, a lost reply looks like a refusal")
+@expect_failure("K1741: a retry after a lost reply is equal to that of a later, equal call")
 async def test_retry_on_a_pooled_connection_adds_nothing_twice(sdk, conversation_id):
     lost = await add_text(sdk, conversation_id, "a")
     headers = {"x-stainless-retry-count": "1"}

@@ -1,6 +1,7 @@
 """The release of a held turn outlasts a short outage of its metro."""
 
 import asyncio
+import contextlib
 from unittest.mock import AsyncMock, Mock
 
 import pytest
@@ -32,7 +33,9 @@ def test_release_is_repeated_after_a_503_until_its_timeout(failure, outage_s, ex
 
         resolver = Mock(resolve_query=AsyncMock(side_effect=resolve_query))
         reader = RequestReader("east", Mock(runtime=Runtime(get_time, get_time)), Mock(), resolver)
-        await reader.release_request(Mock(idempotency_hash=b""), NO_KEY)
+        is_released = outage_s < 15 and failure.status == 503
+        with contextlib.nullcontext() if is_released else pytest.raises(RequestError):
+            await reader.release_request(Mock(idempotency_hash=b""), NO_KEY)
         return get_time()
 
     with asyncio.Runner(loop_factory=VirtualLoop) as runner:

@@ -10,70 +10,23 @@ from hearthline.protocol.errors import RequestError
 from hearthline.registry.changes import DeleteTenant
 from hearthline.registry.key_proofs import NO_KEY
 from hearthline.registry.state import CURRENT
-from hearthline.router.api.conversations import document, new_turn
+from hearthline.router.api.conversations import document
 from hearthline.router.requests.interfaces import TurnCall, TurnStep
-from hearthline.store import keys
 from hearthline.testbed.fake_engine.config import MODEL
 from hearthline.testbed.scenario import Journal
 from hearthline.testbed.simulator.usage import list_written_usage
+from tests.support.conversation_client import TURN, Client
 from tests.support.expected_failures import check_setup, expect_failure
 from tests.support.journal_simulation import call_router
 from tests.support.registry import apply_directly
 from tests.support.simulator import METRO
-from tests.support.sweep.conversations import SECRET, build_items, build_turn, describe_items
+from tests.support.sweep.conversations import SECRET, build_turn
 from tests.support.sweep.fleet import ENTRY_ROUTER, METRO_ROUTERS, Fleet
 
 SHORT_RETENTION = Journal(retention_s=10, stored_retention_s=10)
 EXPIRY_S = 60
-TURN = [SECRET, "answer"]
-RETRY_HEADERS = {"x-stainless-retry-count": 1}
 
 pytestmark = pytest.mark.filterwarnings("ignore:coroutine .* was never awaited")
-
-
-class Client:
-    """The entry stores the conversation, and its turns run in the other metro."""
-
-    def __init__(self, **scenario_fields):
-        self.fleet = Fleet(**scenario_fields)
-        self.cluster = self.fleet.cluster
-
-    def run(self, run_steps):
-        async def run_with_conversation():
-            created = await self.fleet.call_until_success(ENTRY_ROUTER, "POST", "conversations")
-            self.conversation_id, self.path = created["id"], f"conversations/{created['id']}"
-            await run_steps()
-
-        self.fleet.run(run_with_conversation)
-
-    async def create_turn(self, text=SECRET, key=None, headers=None, **fields):
-        arguments = ENTRY_ROUTER, "POST", "responses"
-        body = build_turn(self.conversation_id, text, **fields)
-        return await self.fleet.call(*arguments, body, key=key, headers=headers)
-
-    async def list_texts(self):
-        path = f"{self.path}/items?order=asc&limit=100"
-        return describe_items(
-            (await self.fleet.call_until_success(ENTRY_ROUTER, "GET", path))["data"]
-        )
-
-    async def call(self, method, path, router_id=ENTRY_ROUTER):
-        return (await self.fleet.call(router_id, method, path)).status
-
-    def set_lost_metros(self, *metros):
-        registry = self.cluster.routers[ENTRY_ROUTER].router.registry.current
-        weights = {"entry": len(metros), METRO: 1 - len(metros)}
-        routing = replace(registry.routing, weights=weights, lost_metros=metros)
-        registry.routings.load_value(CURRENT, routing)
-
-    def cut_off_entry(self, is_partitioned=True):
-        self.cluster.hosts[ENTRY_ROUTER].is_partitioned = is_partitioned
-
-    def list_owed_keys(self):
-        entries = self.cluster.journals[METRO].database.entries
-        objects = self.cluster.object_service.database.objects
-        prefixes = keys.OWED_TURN, keys.OWED_OUTCOME
-        return [k for k in entries if k.startswith(prefixes)] + [p for p in objects if "=eras" in p]
 
 
 @pytest.mark.parametrize("is_partitioned", [False, True])
@@ -320,90 +273,6 @@ def test_metro_without_an_api_key_reaches_only_the_turns_of_its_own_conversation
     client.run(run_steps)
 
 
-@pytest.mark.parametrize("between", ["turn", "keyed turn", "delete", "pause"])
-def test_retry_of_a_later_equal_turn_is_a_new_turn(between):
-    """After a pause, an SDK has closed the connection on which its first try was refused."""
-    client = Client()
-
-    async def run_steps():
-        first = await client.create_turn()
-        if between == "pause":
-            await asyncio.sleep(5)
-        elif between == "delete":
-            await client.call("DELETE", f"responses/{first.body['id']}")
-        else:
-            await client.create_turn("other", "key" if between == "keyed turn" else None)
-        retry = await client.create_turn(headers=RETRY_HEADERS)
-        assert retry.body["id"] != first.body["id"]
-
-    client.run(run_steps)
-
-
-def test_retry_of_an_addition_is_new_after_the_delete_of_an_equal_one():
-    client = Client()
-
-    async def run_steps():
-        arguments = ENTRY_ROUTER, "POST", f"{client.path}/items", build_items(SECRET)
-        (item,) = (await client.fleet.call(*arguments)).body["data"]
-        assert await client.call("DELETE", f"{client.path}/items/{item['id']}") == 200
-        await client.fleet.call(*arguments, headers=RETRY_HEADERS)
-        assert await client.list_texts() == [SECRET]
-
-    client.run(run_steps)
-
-
-@pytest.mark.parametrize("has_completed", [False, True])
-def test_retry_on_a_reused_connection_gets_a_turn_that_no_call_has_delivered(
-    monkeypatch, has_completed
-):
-    monkeypatch.setattr(new_turn, "follows_lost_reply", lambda request, age_s: False)
-    client = Client()
-
-    async def run_steps():
-        call, router_id = client.fleet.call, METRO_ROUTERS[0]
-        conversation_id = (await call(router_id, "POST", "conversations")).body["id"]
-        arguments = "POST", "responses", build_turn(conversation_id, SECRET, max_output_tokens=100)
-        first = asyncio.ensure_future(call(ENTRY_ROUTER, *arguments))
-        await asyncio.sleep(1)
-        client.cluster.routers[ENTRY_ROUTER].kill()
-        await first
-        for _ in range(100):
-            if has_completed and not client.list_owed_keys():
-                await asyncio.sleep(0.1)
-        assert bool(client.list_owed_keys()) == has_completed
-        assert (await call(router_id, *arguments, headers=RETRY_HEADERS)).status == 200
-        await asyncio.sleep(10)
-        items = await call(router_id, "GET", f"conversations/{conversation_id}/items?order=asc")
-        assert describe_items(items.body["data"]) == TURN
-
-    client.run(run_steps)
-
-
-@expect_failure("K1740: a retry on a new connection may follow a first try that never arrived")
-def test_retry_of_a_lost_call_is_not_taken_for_the_equal_call_before_it():
-    client = Client()
-
-    async def run_steps():
-        first = await client.create_turn()
-        assert (await client.create_turn(headers=RETRY_HEADERS)).body["id"] != first.body["id"]
-
-    client.run(run_steps)
-
-
-@expect_failure("K1821: a running turn does not show whether its own call is still connected")
-def test_retry_of_a_refused_call_is_not_taken_for_an_equal_concurrent_turn(monkeypatch):
-    monkeypatch.setattr(new_turn, "follows_lost_reply", lambda request, age_s: False)
-    client = Client()
-
-    async def run_steps():
-        first = asyncio.ensure_future(client.create_turn(max_output_tokens=200))
-        await asyncio.sleep(1)
-        retry = await client.create_turn(max_output_tokens=200, headers=RETRY_HEADERS)
-        assert retry.body["id"] != (await first).body["id"]
-
-    client.run(run_steps)
-
-
 def test_long_chain_continues_after_its_copy_is_gone():
     fleet = Fleet()
 
@@ -454,13 +323,7 @@ def test_delete_erases_the_archived_text_of_a_metro_that_never_returns():
     client.run(run_steps)
 
 
-@pytest.mark.parametrize(
-    "key",
-    [
-        "key",
-        pytest.param(None, marks=expect_failure("K1104: after 15 s an unkeyed turn gets its ID")),
-    ],
-)
+@pytest.mark.parametrize("key", ["key", None])
 def test_turn_whose_release_is_unknown_gets_no_id_before_its_refusal(key):
     client = Client()
 

@@ -3,6 +3,7 @@
 import asyncio
 
 from hearthline.testbed.fake_engine.config import MODEL
+from tests.support.sweep.faults import CallId
 from tests.support.sweep.fleet import ENTRY_ROUTER, METRO_ROUTERS
 from tests.support.sweep.runner import Operation
 
@@ -108,6 +109,7 @@ class CreateTurn(ConversationOperation):
 
     key = None
     fields = ()
+    last_write = CallId("objects write conversations", 2)
 
     async def run(self):
         body = build_turn(self.conversation_id, SECRET, **dict(self.fields))
@@ -129,13 +131,17 @@ class CreateTurn(ConversationOperation):
         path = f"responses/{response_id}?wait=60"
         response = await self.fleet.call_until_success(self.other_router_id, "GET", path)
         expected = turn if response["status"] in ("completed", "incomplete") else []
-        assert texts in ([], expected), f"a turn that is {response['status']} has left {texts}"
-        await self.check_items(expected)
+        allowed = [expected, turn + expected] if self.may_repeat else [expected]
+        assert texts in [[], turn * self.may_repeat, *allowed], (
+            f"a turn that is {response['status']} has left {texts}"
+        )
+        await self.check_items(*allowed)
 
 
 class CreateKeyedStream(CreateTurn):
     key = "key"
     fields = (("stream", True),)
+    last_write = None
 
 
 class CreateBackgroundTurn(CreateTurn):
@@ -143,6 +149,7 @@ class CreateBackgroundTurn(CreateTurn):
 
     router_id = METRO_ROUTERS[0]
     fields = (("background", True),)
+    last_write = CallId("journal write record", 0)
 
 
 class AddItem(ConversationOperation):
@@ -150,6 +157,7 @@ class AddItem(ConversationOperation):
 
     key = None
     is_item_deleted = False
+    last_write = CallId("objects write conversations", 0)
 
     async def run(self):
         path, body = f"{self.path}/items", build_items(SECRET)
@@ -166,6 +174,8 @@ class AddItem(ConversationOperation):
     async def check_result(self):
         if self.is_item_deleted:
             await self.check_items([])
+        elif self.may_repeat:
+            await self.check_items([SECRET], [SECRET, SECRET])
         else:
             await self.check_items([SECRET], *([] if self.reply.status == 200 else [[]]))
 
@@ -173,6 +183,7 @@ class AddItem(ConversationOperation):
 class AddKeyedItem(AddItem):
     key = "key"
     router_id = METRO_ROUTERS[0]
+    last_write = None
 
 
 class DeleteResponse(ConversationOperation):

@@ -30,6 +30,10 @@ class Operation:
     has_concurrent_call = False
     max_calls_per_label = 4
     """Later calls with one label are polls, or further rounds of a loop."""
+    last_write: CallId | None = None
+    """For a call without a key, the write before its reply. See `may_repeat`."""
+    may_repeat = False
+    """Whether the router dies just after `last_write`, so that a retry looks like a new call."""
 
     def __init__(self, fault: Fault | None):
         self.fault = fault
@@ -65,6 +69,7 @@ class Operation:
 
 def run_operation(operation_type, fault=None, target=None) -> Injector:
     operation = operation_type(fault)
+    operation.may_repeat = fault is Fault.EXIT_AFTER and target == operation.last_write
     fleet = operation.fleet
     injector = Injector(fleet, operation.run_concurrently, fault, target)
 

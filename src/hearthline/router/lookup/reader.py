@@ -119,14 +119,13 @@ class RequestReader:
         return answer.outcome or answer.info
 
     async def release_request(self, info: RequestInfo, key: KeyProof) -> None:
-        query, outcome = build_continuation(Operation.RELEASE, info, key), None
+        query = build_continuation(Operation.RELEASE, info, key)
         try:
             async with asyncio.timeout(_RELEASE_TIMEOUT_S):
                 outcome = (await self._retry_query(query)).outcome
         except (RequestError, TimeoutError):
-            if info.idempotency_hash:  # A refusal would free the key of an ID that a client has.
-                failure = failures.CREATION_UNCONFIRMED
-                raise failures.create_client_error(failure, self._runtime.add_jitter) from None
+            failure = failures.CREATION_UNCONFIRMED
+            raise failures.create_client_error(failure, self._runtime.add_jitter) from None
         if outcome and was_refused(outcome):
             raise failures.create_client_error(failures.OWNER_UNREACHABLE, self._runtime.add_jitter)
 

@@ -231,8 +231,7 @@ class RequestService(Protocol):
     async def release_request(self, info: RequestInfo, key: KeyProof) -> None:
         """Commit the end of the hold of `Submission.is_held`, or raise the request's refusal.
 
-        If the journal does not answer, a keyed request gets a 503, and its repeat shows which has
-        happened. For another request this returns, and the outcome shows it.
+        If the journal does not answer, this raises a 503, although the request may run.
         """
 
     async def admit_delivery(self, outcome: Outcome) -> None:

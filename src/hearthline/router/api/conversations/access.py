@@ -40,20 +40,18 @@ from hearthline.router.api.handlers import authenticate, hold_state, prove_key
 from hearthline.router.api.responses.input_list import assign_input_ids
 from hearthline.router.api.responses.rendering import render_outcome
 from hearthline.router.requests.deliveries import build_receipt
-from hearthline.router.requests.interfaces import (
-    RequestHandle,
-    RequestService,
-    TurnCall,
-    TurnStep,
-)
+from hearthline.router.requests.interfaces import RequestService, TurnCall, TurnStep
 from hearthline.router.requests.outcomes import was_refused
 from hearthline.runtime import Runtime
 
 APPEND_TIMEOUT_S = 10.0
 """How long a completion waits for its items to be added to its conversation."""
+TURN_CLAIMED = replace(
+    failures.ROUTER_STALLED, message="This call was delayed, and an equal one got its turn. Retry."
+)
 
 _FETCH_TIMEOUT_S = 2.0
-"""The same for a fetch, which answers either way."""
+"""As `APPEND_TIMEOUT_S`, for a fetch, which answers either way."""
 _RETRY_DELAY_S = 0.5
 _ERASURE_GROUP_SIZE = 4 * MAX_CONCURRENT_CALLS
 """The document records the progress of a delete after this many responses."""
@@ -101,8 +99,6 @@ class ConversationAccess:
     ) -> None:
         self.conversation_id = store.conversation_id
         self.store = store
-        self.pending_ids: Sequence[str] = ()
-        """The turns that were pending when `read_document` began. No creation had returned them."""
         self._service = service
         self._runtime = runtime
         self._tenant = tenant
@@ -115,7 +111,7 @@ class ConversationAccess:
         A turn stays pending while its metro is lost or its outcome is damaged. Either may pass.
         """
         document = await self.store.load_document()
-        self.pending_ids, is_lost = document.pending_ids, self._service.is_in_lost_metro
+        is_lost = self._service.is_in_lost_metro
         response_ids = [each for each in document.pending_ids if not is_lost(each)]
         results = await map_concurrently(self._read_turn, response_ids)
         return await self._end_turns(dict(zip(response_ids, results, strict=True))) or document
@@ -132,54 +128,56 @@ class ConversationAccess:
         expired_ids = [i for i, each in zip(oldest_ids, results, strict=True) if _is_absent(each)]
         return await self.store.update_document(lambda each: each.forget_turns(expired_ids))
 
-    async def begin_turn(
-        self, handle: RequestHandle, list_turn: Callable[[Document], Document]
-    ) -> None:
-        """List an accepted request, and release it. If that fails, its client never gets the ID."""
-        try:
-            await self.store.update_document(list_turn)
-            if isinstance(handle.state, RequestInfo):
-                await self._service.release_request(handle.info, self._key)
-        except BaseException:
-            handle.abandon()
-            raise
+    async def append_turn(self, response_id: str, *, is_required: bool, is_own_call: bool) -> None:
+        """Append a completed turn now. Only `is_required` raises if that fails.
 
-    async def append_turn(self, response_id: str, *, is_required: bool) -> None:
-        """Append a completed turn now. Only `is_required` raises if that fails."""
+        The call that has created the turn gets `TURN_CLAIMED` if a retry returns it instead.
+        """
         failure = failures.ARCHIVE_UNAVAILABLE
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(APPEND_TIMEOUT_S if is_required else _FETCH_TIMEOUT_S):
                 while True:
                     try:
-                        state = await self.settle_turn(response_id, expects_pending=is_required)
+                        document = await self.settle_turn(
+                            response_id, expects_pending=is_required, closes_call=is_own_call
+                        )
                     except RequestError as error:
                         failure = error.failure
                         if failures.is_absence(error) or failure.status == HTTPStatus.UNAUTHORIZED:
                             return
                         await asyncio.sleep(self._runtime.add_jitter(_RETRY_DELAY_S))
                     else:
-                        if state is not TurnState.UNUSED:
+                        if is_own_call and document.get_claim_id(response_id):
+                            raise RequestError(TURN_CLAIMED)
+                        if document.get_turn_state(response_id) is not TurnState.UNUSED:
                             return
                         failure = create_size_error().failure
                         break
         if is_required:
             raise RequestError(failure)
 
-    async def settle_turn(self, response_id: str, *, expects_pending: bool = False) -> TurnState:
-        """End a finished turn unless that has happened, and return its new state."""
+    async def settle_turn(
+        self, response_id: str, *, expects_pending: bool = False, closes_call: bool = False
+    ) -> Document:
+        """End a finished turn unless that has happened. One write also does `closes_call`."""
+
+        def close_call(document: Document) -> Document:
+            return document.close_call(response_id) if closes_call else document
+
         early_read = self._read_turn(response_id) if expects_pending else asyncio.sleep(0)
         loaded, early_result = await asyncio.gather(
             self.store.load_document(), early_read, return_exceptions=True
         )
-        if (state := _unwrap(loaded).get_turn_state(response_id)) is not TurnState.PENDING:
-            return state
+        if (stored := _unwrap(loaded)).get_turn_state(response_id) is not TurnState.PENDING:
+            is_closed = close_call(stored) is stored
+            return stored if is_closed else await self.store.update_document(close_call)
         result = _unwrap(early_result) or await self._read_turn(response_id)
-        if not (document := await self._end_turns({response_id: result})):
+        if not (document := await self._end_turns({response_id: result}, close_call)):
             # The outcome is damaged, or a restore has lost it.
             raise RequestError(
                 result if isinstance(result, Failure) else failures.JOURNAL_UNAVAILABLE
             )
-        return document.get_turn_state(response_id)
+        return document
 
     async def delete_item(self, item_id: str) -> Document | None:
         """Delete the item, and then the response that has its text. Return None if it is absent."""
@@ -270,8 +268,10 @@ class ConversationAccess:
             raise errors[0]
         return erased_count
 
-    async def _end_turns(self, results: dict[str, _TurnResult]) -> Document | None:
-        """Write the ends of the turns that have one. Return None if none has."""
+    async def _end_turns(
+        self, results: dict[str, _TurnResult], change: Callable[[Document], Document] | None = None
+    ) -> Document | None:
+        """Write the ends of the turns that have one, with `change`. Return None if none has."""
         items_by_id = {
             response_id: await _list_turn_items(result) if isinstance(result, Outcome) else []
             for response_id, result in results.items()
@@ -281,7 +281,7 @@ class ConversationAccess:
         def end_turns(document: Document) -> Document:
             for response_id, items in items_by_id.items():
                 document = document.end_turn(response_id, items)
-            return document
+            return change(document) if change else document
 
         if not items_by_id:
             return None

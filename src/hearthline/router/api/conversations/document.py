@@ -20,7 +20,9 @@ A change returns the document itself if there is nothing to write.
 
 import enum
 import hashlib
+import itertools
 from collections.abc import Callable, Collection, Iterable, Sequence
+from typing import Any
 
 import msgspec
 from msgspec.structs import replace
@@ -28,6 +30,7 @@ from msgspec.structs import replace
 from hearthline.protocol.errors import Failure, RequestError
 from hearthline.protocol.validation import create_invalid_request_error
 from hearthline.router import failures
+from hearthline.router.api.body_hashes import hash_body
 
 MAX_ITEM_BYTES = 4 << 20
 """The limit on the items with their IDs, and with the inputs of the running turns."""
@@ -45,6 +48,7 @@ MAX_KEY_COUNT = 1024
 _MAX_CHANGE_COUNT = 512
 """It exceeds the writes that one object can get within the timeout of a change."""
 _MAX_REMOVED_COUNT = 256
+_MAX_OPEN_CALL_COUNT = 4 * MAX_RUNNING_TURNS
 _ID_HASH_BYTES = 8
 _TOO_MANY_TURNS = Failure(
     429,
@@ -76,13 +80,12 @@ class Size(msgspec.Struct, frozen=True, array_like=True, gc=False):
     size_bytes: int = 0
 
 
-class RecentCall(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    """A turn or an addition without an idempotency key, which an SDK may retry."""
+class OpenCall(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """A call without an idempotency key that has not given its client the turn's ID."""
 
     body_hash: bytes
-    result_id: str
-    """The response's ID, or the digest in the items' IDs."""
-    wall_time: float
+    claim_id: bytes = b""
+    """Identifies the retry that returns the turn instead. See `sdk_retries.py`."""
 
 
 class Document(msgspec.Struct, frozen=True):
@@ -104,8 +107,8 @@ class Document(msgspec.Struct, frozen=True):
     """The latest changes that must not apply twice, and the hashes of the latest erased turns."""
     removed_indexes: dict[bytes, int] = {}
     """The index that each of the latest removed items would have, by the hash of its ID."""
-    last_call: RecentCall | None = None
-    """Any later turn, addition or delete clears it."""
+    open_calls: dict[str, OpenCall] = {}
+    """The latest ones, by the IDs of their responses."""
 
     @property
     def size_bytes(self) -> int:
@@ -135,15 +138,45 @@ class Document(msgspec.Struct, frozen=True):
         """Apply `change`, unless an earlier write has, whose reply was lost."""
         return self if change_id in self.change_ids else change(self)._record_changes([change_id])
 
-    def record_call(self, call: RecentCall) -> "Document":
-        return replace(self, last_call=call)
+    def get_claim_id(self, response_id: str) -> bytes | None:
+        """Return nothing for an unclaimed turn, and None if no retry can claim it."""
+        call = self.open_calls.get(response_id)
+        return call.claim_id if call else None
+
+    def list_open_turns(self, body_hash: bytes) -> list[str]:
+        """Return the unclaimed turns with `body_hash` that no other call's items follow."""
+        added_ids = (item.response_id for item in reversed(self.items))
+        latest_ids = {*itertools.takewhile(self.open_calls.__contains__, added_ids)}
+        latest_ids.update(self.pending_ids)
+        expected = OpenCall(body_hash)
+        return [i for i, call in self.open_calls.items() if call == expected and i in latest_ids]
+
+    def open_call(self, response_id: str, body_hash: bytes) -> "Document":
+        is_live = self.get_turn_state(response_id) in (TurnState.PENDING, TurnState.APPENDED)
+        if response_id in self.open_calls or not is_live:
+            return self
+        calls = [*self.open_calls.items(), (response_id, OpenCall(body_hash))]
+        return replace(self, open_calls=dict(calls[-_MAX_OPEN_CALL_COUNT:]))
+
+    def close_call(self, response_id: str) -> "Document":
+        """Keep the turn from any retry, unless one has claimed it."""
+        if self.get_claim_id(response_id) != b"":
+            return self
+        calls = {each: call for each, call in self.open_calls.items() if each != response_id}
+        return replace(self, open_calls=calls)
+
+    def claim_for_retry(self, response_id: str, claim_id: bytes) -> "Document":
+        if self.get_claim_id(response_id) != b"":
+            return self
+        call = replace(self.open_calls[response_id], claim_id=claim_id)
+        return replace(self, open_calls=self.open_calls | {response_id: call})
 
     def append_items(self, items: Sequence[Item]) -> "Document":
         new_ids = {item.item_id for item in items}
         if not items or any(item.item_id in new_ids for item in self.items):
             return self
         self._check_capacity(measure_items(items))
-        return replace(self, items=(*self.items, *items), last_call=None)
+        return replace(self, items=(*self.items, *items))
 
     def append_keyed_items(
         self, items: Sequence[Item], key_hash: bytes, body_hash: bytes, id_digest: bytes
@@ -181,7 +214,6 @@ class Document(msgspec.Struct, frozen=True):
             document,
             pending_ids=(*self.pending_ids, response_id),
             reserved_sizes=self.reserved_sizes | {response_id: input_size},
-            last_call=None,
         )
 
     def begin_prewarm(self, response_id: str) -> "Document":
@@ -195,6 +227,7 @@ class Document(msgspec.Struct, frozen=True):
         if self.get_turn_state(response_id) is not TurnState.PENDING:
             return self
         document = self._unlist_turn(response_id)
+        document = document if items else document.close_call(response_id)
         if items is None or self.size_bytes + measure_items(items).size_bytes > MAX_APPENDED_BYTES:
             return replace(document, unused_ids=(*self.unused_ids, response_id))
         return replace(document, items=(*self.items, *items))
@@ -230,7 +263,8 @@ class Document(msgspec.Struct, frozen=True):
     def _begin_erasure(self, response_id: str) -> "Document":
         if self.get_turn_state(response_id) in (TurnState.ERASING, TurnState.ERASED):
             return self
-        return replace(self._unlist_turn(response_id), erasing_ids=(*self.erasing_ids, response_id))
+        document = self._unlist_turn(response_id).close_call(response_id)
+        return replace(document, erasing_ids=(*self.erasing_ids, response_id))
 
     def _unlist_turn(self, response_id: str) -> "Document":
         pending_ids = _remove_ids(self.pending_ids, [response_id])
@@ -254,7 +288,7 @@ class Document(msgspec.Struct, frozen=True):
             for id_hash, index in self.removed_indexes.items()
         }
         indexes = dict(list((earlier | removed_indexes).items())[-_MAX_REMOVED_COUNT:])
-        return replace(self, items=tuple(kept_items), removed_indexes=indexes, last_call=None)
+        return replace(self, items=tuple(kept_items), removed_indexes=indexes)
 
     def _record_changes(self, change_ids: Iterable[bytes]) -> "Document":
         return replace(self, change_ids=(*self.change_ids, *change_ids)[-_MAX_CHANGE_COUNT:])
@@ -289,6 +323,12 @@ def measure_items(items: Sequence[Item]) -> Size:
 
 def compute_digest(*parts: bytes) -> bytes:
     return hashlib.blake2s(b"\n".join(parts), digest_size=16).digest()
+
+
+def hash_call(fields: dict[str, Any], key: str) -> bytes:
+    """Return a hash that is equal for bodies that are equal as JSON, with the same `key`."""
+    hashes = hash_body("", fields)
+    return compute_digest(key.encode(), hashes.canonical or hashes.literal)
 
 
 def _hash_id(name: str) -> bytes:

@@ -13,12 +13,7 @@ from hearthline.protocol.validation import validate_fields
 from hearthline.router import failures
 from hearthline.router.api.connection import Request
 from hearthline.router.api.conversations.access import ConversationAccess, Conversations
-from hearthline.router.api.conversations.document import Document, Item, RecentCall, compute_digest
-from hearthline.router.api.conversations.sdk_retries import (
-    find_equal_call,
-    follows_lost_reply,
-    hash_call,
-)
+from hearthline.router.api.conversations.document import Document, Item, compute_digest, hash_call
 from hearthline.router.api.handlers import (
     REQUEST_ID_PATTERN,
     Handler,
@@ -156,20 +151,16 @@ class ConversationEndpoints:
         return Response(msgspec.json.encode(page))
 
     async def _add_items(self, request: Request) -> Response:
-        """Append the body's items. A repeat gives its items the same IDs, and adds none."""
+        """Append the body's items. A keyed repeat gives its items the same IDs, and adds none."""
         access = self._open_conversation(request)
         key = parse_create_headers(request.call.head.headers).idempotency_key
         encoded, body_hash = await self._parse_addition(request, key)
-        document = await access.read_for_addition()
+        await access.read_for_addition()
         try:
             if key:
                 id_digest = await _add_keyed_items(access, encoded, key, body_hash)
-            elif (call := find_equal_call(document, body_hash)) and follows_lost_reply(
-                request, self._runtime.get_wall_time() - call.wall_time
-            ):
-                id_digest = bytes.fromhex(call.result_id)
             else:
-                id_digest = await self._add_unkeyed_items(access, encoded, body_hash)
+                id_digest = await self._add_unkeyed_items(access, encoded)
         except RequestError as error:
             may_retry = bool(key) or not access.store.has_uncertain_write
             return create_error_response(error.failure, may_retry=may_retry)
@@ -178,19 +169,18 @@ class ConversationEndpoints:
 
     async def _parse_addition(self, request: Request, key: str | None) -> tuple[list[bytes], bytes]:
         items = _parse_body(request, _Addition).items
-        body_hash = request.call.run_parser(lambda: hash_call({"items": items}, key))
+        body_hash = (
+            request.call.run_parser(lambda: hash_call({"items": items}, key)) if key else b""
+        )
         return await self._encode_items(request, items), body_hash
 
-    async def _add_unkeyed_items(
-        self, access: ConversationAccess, encoded: list[bytes], body_hash: bytes
-    ) -> bytes:
+    async def _add_unkeyed_items(self, access: ConversationAccess, encoded: list[bytes]) -> bytes:
         """Return the digest from which the items' IDs are made."""
         change_id = self._runtime.generate_secret(_CHANGE_ID_BYTES)
         id_digest = compute_digest(change_id, *encoded)
-        call = RecentCall(body_hash, id_digest.hex(), self._runtime.get_wall_time())
 
         def append_items(document: Document) -> Document:
-            return document.append_items(_build_items(encoded, id_digest)).record_call(call)
+            return document.append_items(_build_items(encoded, id_digest))
 
         await access.store.update_document(lambda each: each.apply_once(change_id, append_items))
         return id_digest

@@ -1,16 +1,18 @@
 """The part of a response's creation that concerns its `conversation`."""
 
-from hearthline.journal.records import Mode, Outcome
+import contextlib
+
+from hearthline.journal.records import Mode, RequestInfo
 from hearthline.protocol.errors import RequestError
-from hearthline.router import failures
 from hearthline.router.api.connection import Request
 from hearthline.router.api.conversations.access import ConversationAccess
-from hearthline.router.api.conversations.document import Document, RecentCall, Size, TurnState
+from hearthline.router.api.conversations.document import Document, Size
 from hearthline.router.api.conversations.resent_items import find_new_indexes
-from hearthline.router.api.conversations.sdk_retries import find_equal_call, follows_lost_reply
-from hearthline.router.api.handlers import prove_key
+from hearthline.router.api.conversations.sdk_retries import claim_open_turn
+from hearthline.router.api.handlers import authenticate, prove_key
 from hearthline.router.api.responses.conversations import Conversation, TurnReader
-from hearthline.router.requests.interfaces import RequestHandle, RequestService, get_info
+from hearthline.router.requests.interfaces import RequestHandle, RequestService
+from hearthline.runtime import Runtime
 
 _ITEM_OVERHEAD_BYTES = 256
 """An upper bound on an input item's ID and its response's."""
@@ -20,6 +22,7 @@ class NewTurn:
     def __init__(
         self,
         service: RequestService,
+        runtime: Runtime,
         request: Request,
         reader: TurnReader,
         access: ConversationAccess,
@@ -29,6 +32,7 @@ class NewTurn:
         is_prewarm: bool,
     ) -> None:
         self._service = service
+        self._runtime = runtime
         self._request = request
         self._reader = reader
         self._access = access
@@ -39,29 +43,20 @@ class NewTurn:
         self._document: Document | None = None
 
     async def find_retried_request(self) -> RequestHandle | None:
-        """Return the request of an SDK's earlier try, unless that has failed."""
-        request, service, document = self._request, self._service, await self._read_document()
-        if self._is_keyed or not (call := find_equal_call(document, self._body_hash)):
+        """For an SDK's retry, return the equal turn that no other call returns, if there is one."""
+        request, service = self._request, self._service
+        if self._is_keyed or not request.call.head.is_retry:
             return None
-        is_live = document.get_turn_state(call.result_id) in (TurnState.PENDING, TurnState.APPENDED)
-        if not (is_live and request.call.head.is_retry):
-            return None
-        key = prove_key(service, request)
-        try:
-            state = await service.describe(request.call.tenant, call.result_id, key=key)
-        except RequestError as error:
-            if failures.is_absence(error):
-                return None
-            raise
-        age_s = 0.0
-        if isinstance(state, Outcome):
-            if state.failure:
-                return None
-            age_s = self._reader.get_wall_time() - state.finished_at
-        has_early_reply = get_info(state).mode is Mode.BACKGROUND
-        is_unanswered = call.result_id in self._access.pending_ids and not has_early_reply
-        is_retried = is_unanswered or follows_lost_reply(request, age_s)
-        return service.open_repeat(state, key) if is_retried else None
+        tenant, key, store = request.call.tenant, prove_key(service, request), self._access.store
+        for response_id in (await self._read_document()).list_open_turns(self._body_hash):
+            self._document, started_at = None, self._runtime.get_time()
+            if state := await claim_open_turn(
+                service, self._runtime, store, tenant, response_id, key
+            ):
+                return service.open_repeat(state, key)
+            authenticate(service, request)
+            self._reader.exclude_wait(self._runtime.get_time() - started_at)
+        return None
 
     async def read_history(self, *, is_listed: bool) -> list[bytes]:
         """Return the stored items, and drop those that the input repeats."""
@@ -77,18 +72,32 @@ class NewTurn:
         return [item.json for item in document.items]
 
     async def begin_turn(self, handle: RequestHandle) -> None:
-        response_id, size = handle.info.request_id, self._measure_input()
-        call = RecentCall(self._body_hash, response_id, self._reader.get_wall_time())
+        """List an accepted request, and release it. If that fails, its client never gets the ID."""
+        response_id, size, store = handle.info.request_id, self._measure_input(), self._access.store
+
+        def open_call(document: Document) -> Document:
+            return document if self._is_keyed else document.open_call(response_id, self._body_hash)
 
         def list_turn(document: Document) -> Document:
             if self._is_prewarm:
                 return document.begin_prewarm(response_id)
             changed = document.begin_turn(response_id, size, self._service.is_in_lost_metro)
-            if changed is document or self._is_keyed:
-                return changed
-            return changed.record_call(call)
+            is_open = changed is not document and handle.info.mode is Mode.BLOCKING
+            return open_call(changed) if is_open else changed
 
-        await self._access.begin_turn(handle, list_turn)
+        is_listed = False
+        try:
+            await store.update_document(list_turn)
+            is_listed = True
+            if isinstance(handle.state, RequestInfo):
+                key = prove_key(self._service, self._request)
+                await self._service.release_request(handle.info, key)
+        except BaseException as error:
+            handle.abandon()
+            if is_listed and isinstance(error, RequestError):  # The release may have committed.
+                with contextlib.suppress(RequestError):
+                    await store.update_document(open_call)
+            raise
 
     async def _read_document(self) -> Document:
         if not self._document:

@@ -1,37 +1,57 @@
-"""Recognizes an SDK's automatic retry of a turn or an addition that has no idempotency key.
+"""Gives an SDK's automatic retry the turn whose call has ended without returning it.
 
-Such a retry says only that an earlier try has failed. If the conversation's last call has an equal
-body, that was either the earlier try, whose reply was lost, or the client's previous call.
-A lost reply ends its connection and a refusal does not, which tells the two apart.
-See journal/owed-conversation-work.md.
+Such a retry has no idempotency key, and says only that an earlier try has failed. An equal body
+proves nothing, because a user can say "yes" twice. So a blocking turn without a key is listed as
+an `OpenCall`, and only the call that claims it in the document returns it. The turn's own call does
+so with the append. See journal/owed-conversation-work.md.
 """
 
-from typing import Any
+import asyncio
 
-from hearthline.router.api.body_hashes import hash_body
-from hearthline.router.api.connection import Request
-from hearthline.router.api.conversations.document import Document, RecentCall, compute_digest
+from hearthline.journal.records import Outcome
+from hearthline.protocol.errors import RequestError
+from hearthline.registry.key_proofs import KeyProof
+from hearthline.router import failures
+from hearthline.router.api.conversations.document import Document
+from hearthline.router.api.conversations.store import DocumentStore
+from hearthline.router.requests.interfaces import RequestService
+from hearthline.runtime import Runtime
 
-_WINDOW_S_BY_RETRY_COUNT = {b"1": 4.0, b"2": 4.0, b"3": 8.0, b"4": 16.0}
-"""Each exceeds the sum of an SDK's delays. A connection that is idle for 4 s may be closed."""
-_MAX_WINDOW_S = 30.0
-
-
-def hash_call(fields: dict[str, Any], idempotency_key: str | None = None) -> bytes:
-    """Return a hash that is equal for bodies that are equal as JSON, with the same key."""
-    hashes = hash_body("", fields)
-    return compute_digest((idempotency_key or "").encode(), hashes.canonical or hashes.literal)
-
-
-def find_equal_call(document: Document, body_hash: bytes) -> RecentCall | None:
-    call = document.last_call
-    return call if call and call.body_hash == body_hash else None
+_MAX_AGE_S = 60.0
+"""The time after a turn's end in which a retry can claim it."""
+_POLL_INTERVAL_S = 0.25
+_POLL_COUNT = 8
+"""The turn's own call has this many intervals to claim it first."""
+_CLAIM_ID_BYTES = 8
 
 
-def follows_lost_reply(request: Request, age_s: float) -> bool:
-    """Whether `request` retries an equal call that has ended `age_s` ago."""
-    head = request.call.head
-    if not head.is_retry or request.connection.is_reused:
-        return False
-    retry_count = head.headers[b"x-stainless-retry-count"]
-    return age_s < _WINDOW_S_BY_RETRY_COUNT.get(retry_count, _MAX_WINDOW_S)
+async def claim_open_turn(
+    service: RequestService,
+    runtime: Runtime,
+    store: DocumentStore,
+    tenant: str,
+    response_id: str,
+    key: KeyProof,
+) -> Outcome | None:
+    """Wait for the turn's end. Return it, unless it has failed or another call has claimed it."""
+    if service.is_in_lost_metro(response_id):
+        return None
+    try:
+        outcome = await service.fetch(tenant, response_id, None, key)
+    except RequestError as error:
+        if failures.is_absence(error) or failures.is_damage(error):
+            return None
+        raise
+    if outcome.failure or runtime.get_wall_time() > outcome.finished_at + _MAX_AGE_S:
+        return None
+    for _ in range(_POLL_COUNT):
+        await asyncio.sleep(_POLL_INTERVAL_S)
+        if (await store.load_document()).get_claim_id(response_id) != b"":
+            return None
+    claim_id = runtime.generate_secret(_CLAIM_ID_BYTES)
+
+    def claim_turn(document: Document) -> Document:
+        return document.claim_for_retry(response_id, claim_id)
+
+    document = await store.update_document(claim_turn)
+    return outcome if document.get_claim_id(response_id) == claim_id else None

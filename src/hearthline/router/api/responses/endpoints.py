@@ -18,9 +18,9 @@ from hearthline.router.api.accounts import MAX_CONCURRENT_READS
 from hearthline.router.api.body_hashes import hash_body
 from hearthline.router.api.calls import Call
 from hearthline.router.api.connection import Request
-from hearthline.router.api.conversations.access import Conversations
+from hearthline.router.api.conversations.access import TURN_CLAIMED, Conversations
+from hearthline.router.api.conversations.document import hash_call
 from hearthline.router.api.conversations.new_turn import NewTurn
-from hearthline.router.api.conversations.sdk_retries import hash_call
 from hearthline.router.api.endpoints import Endpoints
 from hearthline.router.api.errors import attribute_failure
 from hearthline.router.api.handlers import (
@@ -33,6 +33,7 @@ from hearthline.router.api.handlers import (
 from hearthline.router.api.inputs import (
     RetrieveQuery,
     decode_body,
+    get_api_key,
     parse_query,
 )
 from hearthline.router.api.parsing import ParsedRequest
@@ -75,6 +76,7 @@ class CallTurnReader:
         self, service: RequestService, request: Request, tenant: str, runtime: Runtime
     ) -> None:
         self.is_flex = False
+        self.excluded_s = 0.0
         self.check_budget = request.call.check_budget
         self.get_wall_time = runtime.get_wall_time
         self._service = service
@@ -94,6 +96,10 @@ class CallTurnReader:
 
     def measure_read_s(self) -> float:
         return self._get_time() - self._started_at
+
+    def exclude_wait(self, wait_s: float) -> None:
+        self.excluded_s += wait_s
+        self._started_at += wait_s
 
     @contextlib.asynccontextmanager
     async def hold_read_slot(self) -> AsyncIterator[None]:
@@ -127,12 +133,12 @@ class _Input:
     """A request's body. It stays encoded while the request waits, as `Conversation` explains."""
 
     def __init__(self, call: Call, reader: CallTurnReader) -> None:
-        call.parse_body(functools.partial(self._parse_body, reader))
+        call.parse_body(functools.partial(self._parse_body, call, reader))
 
     def decode_fields(self) -> JsonObject:
         return decode_body(self._body) if isinstance(self._body, bytes) else self._body
 
-    def _parse_body(self, reader: CallTurnReader, body: bytes) -> None:
+    def _parse_body(self, call: Call, reader: CallTurnReader, body: bytes) -> None:
         options = parse_options(fields := decode_body(body))
         reader.is_flex = options.service_tier == "flex"
         self.is_streaming = bool(options.stream)
@@ -140,7 +146,9 @@ class _Input:
         self.is_stored, self.is_prewarm = options.store is not False, options.is_prewarm
         self.conversation_id = options.conversation_id
         self.conversation = Conversation(options.previous_response_id, options.list_items(), reader)
-        self.body_hash = hash_call(fields) if options.conversation_id else b""
+        self.body_hash = b""
+        if options.conversation_id:
+            self.body_hash = hash_call(fields, get_api_key(call.head.headers))
         self.has_reads = self.conversation.has_references or self.conversation_id is not None
         self._body = body if self.has_reads or self.is_truncated else fields
 
@@ -231,7 +239,11 @@ class ResponsesEndpoints(Endpoints):
             submission, is_streaming = result
             if listed_turn:
                 is_held = submission.idempotency_key is None
-                result = replace(submission, is_held=is_held, names_conversation=True), is_streaming
+                received_at = submission.received_at + reader.excluded_s
+                submission = replace(
+                    submission, is_held=is_held, names_conversation=True, received_at=received_at
+                )
+                result = submission, is_streaming
             has_copies = submission.conversation_state and not turn
             copies = {
                 key: ConversationCopy(
@@ -276,6 +288,8 @@ class ResponsesEndpoints(Endpoints):
         try:
             await self._prepare_completion(request, info, is_replay=is_replay)
         except RequestError as error:
+            if error.failure == TURN_CLAIMED:
+                raise
             # Without an idempotency key, a retry would run the turn twice.
             failure = attribute_failure(error.failure, info.request_id, None)
             return create_error_response(failure, may_retry=bool(info.idempotency_hash))
@@ -290,7 +304,10 @@ class ResponsesEndpoints(Endpoints):
         """
         if conversation_id := find_conversation_id(info):
             access = self._conversations.open_conversation(request, conversation_id)
-            await access.append_turn(info.request_id, is_required=not is_replay)
+            is_own_call = bool(request.handle and not request.handle.is_repeat)
+            await access.append_turn(
+                info.request_id, is_required=not is_replay, is_own_call=is_own_call
+            )
 
     def _open_turn(
         self, request: Request, reader: CallTurnReader, own_input: _Input
@@ -300,6 +317,7 @@ class ResponsesEndpoints(Endpoints):
         access = self._conversations.open_conversation(request, own_input.conversation_id)
         return NewTurn(
             self._service,
+            self._runtime,
             request,
             reader,
             access,
