@@ -2023,7 +2023,8 @@ components:
           x-transient: true
           description: |
             The router has just stalled for longer than the deadline of this request or of the one
-            that it repeats, or had no time to ask a home within 800 ms. Use another.
+            that it repeats, or had no time to ask a home within 800 ms, or was so late that an
+            equal call got this call's turn. Use another.
         - const: metro_unavailable
           x-statuses: [503]
           x-transient: true
