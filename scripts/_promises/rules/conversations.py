@@ -177,8 +177,6 @@ def check_stored_text(verdicts, evidence, conversation, addition):
     if started_at == math.inf and get_confirmation_time(addition) < math.inf:
         verdicts.check_rule("store has the conversation's text", names <= stored_runs, *label)
     elif removed_at < math.inf:
-        if turn and turn.key and not turn.get_id() and turn.calls[0].status in (0, 503):
-            return  # K1010: the delete has ended the repeats of a keyed turn without an answer.
         names |= {each.name for each in evidence.generations[turn.prompt_tokens]} if turn else set()
         verdicts.check_rule("deleted item is erased", not names & stored_runs, *label)
 
