@@ -86,5 +86,33 @@ or with a suffix on each purpose in `Scheduler.create_rng`, found two bugs that 
 
 [K1042](bugs/K1042.md) lists the tests that remain sensitive.
 
+After the fixes to 0.9.0, eight other suffixes ran nine of those tests. Seven passed with all eight. The deadline test of flex reservations failed with one, and the three seeds that expose a write by an ended session missed it with four.
+That test now searches further seeds, as the other planted bugs do. Of twelve seeds of the overload, each served over 99% of the requests within a share, and one kept 91.7% of the peak goodput.
+
 On real processes, a comparison of two replicas failed in 2 of 22 runs. The first guess was that a refused snapshot always makes the voters restart etcd, and the test was made to wait for that.
 In fact the helper `wait_for_voters` checked one replica after another, and returned while the first was restarting. It now needs all to vote at once, and the test has its original assertion.
+
+## Checks that had become weaker
+
+An independent model-run review of release 0.9.0 listed 25 checks that had changed since 0.8.0. These were restored:
+
+| Check | It allowed | Now |
+|---|---|---|
+| Black-box erasure | Any early erasure of `store: false` text after a recovery | Only after its delivery |
+| Black-box 503s | `archive_unavailable` for 15 s after a fault of the call's router | Only with a fault of the store, or a recovery |
+| Black-box keys | With forwarding, a long unseen generation after a fault of any router | Only after one in the metro of that generation |
+| Black-box pay | Lost pay from 60 s before to 15 s after a server's fault | Every completed or counted token is paid |
+| Black-box deletes | Surviving text of a keyed turn without a reply | None |
+| The share rule | A refusal within a factor of 5, which was fitted to the code | The test states the headroom's rule, and requires equality |
+| Keys through changes of weights | Leaks and wrong usage records | Every test of that fleet checks both. Receipts for a dead metro were the only remainder, so the dead routers restart first |
+| Prewarming | A request that misses the prewarmed home | A simulation with 40 homes |
+| A completion's bill | A record that is only predicted | It is also written within 5 s |
+| A listener's exit | Eight iterations of the loop | It waits until its connections have closed |
+
+Nine were judged justified by that review. These remain weaker:
+
+- The overload's share is 99% over three seeds and 97% for each. Two of twelve seeds had 99.2%, so 99% for each would fail after unrelated changes.
+- A keyed 503 is excused for 15 s after a recovery, although 5.9 s were measured. A batch line that ends within 3 s of a journal's loss may be unbilled ([K6](bugs/K6.md)).
+- No black-box scenario waits for the `never_fetched` record of a turn whose calls all broke.
+- `scripts/core-benchmark` has no threshold, because its result depends on the CPU. CI runs no real engine ([K75](bugs/K75.md)).
+- With a lagging loop, a router keeps admitting only 12 requests/s, against 50 in 0.8.0.

@@ -2,7 +2,7 @@
 
 **Rank:** 2
 
-**Issue:** One tenant's running requests can fill a small journal. Other tenants then get 503
+**Issue:** One tenant's running requests can fill a small journal. Other tenants then get 503 until those outcomes are archived and indexed, for about 30 s, and with etcd until the next compaction
 
 **Workaround:** Raise `quota_bytes`
 
@@ -19,6 +19,7 @@ That is an expected failure in `tests/simulator/test_journal_shares.py::test_run
 
 **Fix:** A tenant's queued flex work waits while its outcomes exceed its share. Its prompts do not count there, because only running them
 frees them. Each flex request that a router starts also reserves space for its longest output ([K391](K391.md)) until it ends or waits again.
+Above 80% of the quota, an archived outcome leaves the journal as soon as it is indexed, instead of after 120 s. In the test, the other tenant is refused in 31 of 180 seconds, against 122. A fetch of such an outcome needs the object store.
 
 **Test:** `tests/simulator/test_journal_shares.py`.
 

@@ -1,12 +1,6 @@
 # K2001: Routers probe a slow object store, which slows it further
 
-**Issue:** While one router's calls to the object store time out, every router of its metro adds three calls a second
-
-**Workaround:** Use an S3 service that answers at least ten calls a second for each router
-
-**Status:** open
-
-**Rank:** 3
+**Status:** fixed
 
 **Found by:** a run of `scenarios/fleet.toml` on 253 machines
 
@@ -15,6 +9,10 @@ An entry with 60 routers became ready after 80 s. This is a regression: release 
 
 **Cause:** `StoreAccessMonitor` writes, reads and deletes an object each second while any member reports a failure. Each router also polls the registry twice a second, which was half of the load. A call that times out is repeated on a new TLS connection.
 
-**Test:** None. The simulator's store has no limit on its rate.
+**Test:** `tests/router/test_store_access.py::test_failure_of_another_router_adds_few_calls` counts the calls. The run on 253 machines was not repeated.
 
-**Failed attempts:** None. The testbed's store now has five processes for that fleet.
+**Failed attempts:** None. The testbed's store has five processes for that fleet.
+
+**Fix:** A router waits 4 s after a probe that has succeeded or timed out, and probes for another router only until that one has yielded its jobs. That is at most 0.75 calls a second for about 10 s, instead of three for the whole outage.
+
+**Cost:** A router can notice the store's loss or return up to 4 s later.

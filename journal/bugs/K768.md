@@ -17,5 +17,6 @@ An SQLite journal that once did not resume after its disk had filled was probabl
 `test_full_journal_refuses_requests_until_outcomes_expire` also failed once. In 8 runs on saturated cores it passed: service resumed at 11.8 to 16.7 s, and its last request is at 19.5 s.
 That time is the sum of the retention and of four jittered maintenance intervals, so a slow run could exceed it.
 Five vLLM failures of the same run are explained in [K920](K920.md).
+The feeder's fault test and one overload test each also failed once under load, without a log. The first was probably [K27](K27.md).
 
 **Failed attempts:** Reruns on saturated cores passed: 9 of `test_deploy.py`, 9 of `test_fleet_upgrade.py`, 2 of `test_generated_fleet.py`.

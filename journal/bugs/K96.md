@@ -4,7 +4,7 @@
 
 **Rank:** 2
 
-**Issue:** An SQLite journal stays down if both its table and its index are damaged
+**Issue:** An SQLite journal stays down if its table and both of its indexes are damaged
 
 **Workaround:** Restore a backup
 
@@ -22,4 +22,4 @@ the damage does not fail its neighbours. Damage to both the table and its index,
 
 **Cost:** The journal takes no writes during the rebuild, which needs disk for two more copies.
 
-**Failed attempts:** None.
+**Failed attempts:** None, because no fix can keep P1. The table and both indexes each list every key, and the rebuild needs only one of them. Once all three are lost, nothing says which keys existed: a journal that served its remaining pages could run a finished request again, or call an acknowledged one unknown. That is the loss of the only copy, as in [K8](K8.md), and a restore makes it explicit.

@@ -41,9 +41,8 @@ HAPROXY_CONFIG = """\
 global
   nbthread 1
   maxconn 2000
-listen entry
+defaults
   mode http
-  bind {address}
   timeout connect 1s
   timeout client 11m
   timeout server 11m
@@ -52,7 +51,13 @@ listen entry
   option redispatch 1
   option http-no-delay
   option abortonclose
+listen entry
+  bind {address}
+  use_backend running if {{ nbsrv(entry) eq 0 }}
   option httpchk GET /readyz
+{servers}
+backend running
+{servers}
 """
 
 
@@ -305,9 +310,11 @@ class Deployment(ServiceManager):
         )
 
     def _start_haproxy(self):
-        config = HAPROXY_CONFIG.format(address=self.get_address("haproxy", "api"))
-        for name in self.metros[0].routers:
-            config += f"  server {name} {self.get_address(name, 'api')} check\n"
+        servers = "\n".join(
+            f"  server {name} {self.get_address(name, 'api')} check"
+            for name in self.metros[0].routers
+        )
+        config = HAPROXY_CONFIG.format(address=self.get_address("haproxy", "api"), servers=servers)
         (self.directory / "haproxy.cfg").write_text(config)
         self.get_service("haproxy").command = ["haproxy", "-db", "-f", "haproxy.cfg"]
         self.start_services(["haproxy"])

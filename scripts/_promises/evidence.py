@@ -61,6 +61,8 @@ class Evidence:
             elif event == "stop":
                 generation = active.pop(row["run"])
                 generation.has_stopped = True
+                if row.get("reason") == "length":  # No client sets a limit, so this is a probe.
+                    self.generations[generation.prompt_tokens].remove(generation)
                 generation.was_cancelled_in_prefill = not row["token_count"]
             if event in ("start", "tick"):
                 self.activity[home].append((time_s, len(active)))

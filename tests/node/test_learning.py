@@ -9,7 +9,7 @@ import pytest
 from hearthline.node.scheduling.cache_model import MAX_PREFIX_COUNT, CacheModel
 from hearthline.node.scheduling.prediction import PrefillModel
 from hearthline.protocol.messages import Cached, Cancel, Prefix, Pull, Report
-from tests.support.expected_failures import expect_failure, expect_failure_if
+from tests.support.expected_failures import expect_failure
 from tests.support.node import build_engine_config, with_home
 from tests.support.node_scheduling import serve_short_requests
 
@@ -281,7 +281,7 @@ def test_slowdown_of_prefills_by_streams_is_learned():
     assert model.stream_slowdown == pytest.approx(0.15, abs=0.05)
 
 
-@expect_failure_if("has_only_turns", "K860: short prefills at deep positions rescale the curve")
+@pytest.mark.parametrize("has_only_turns", [False, True])
 def test_turns_of_a_long_conversation_keep_the_estimate_of_a_whole_prompt(has_only_turns):
     model = PrefillModel(build_engine_config(prefill_tokens_per_s=7000, context_tokens=32_768))
     for turn in range(40):
@@ -290,6 +290,27 @@ def test_turns_of_a_long_conversation_keep_the_estimate_of_a_whole_prompt(has_on
         features = model.build_features(cached_tokens + new_tokens, cached_tokens, False)
         model.add_sample(features, new_tokens / 7000)
     assert model.predict_s(model.build_features(12_000, 0, False)) > 0.8 * 12_000 / 7000
+
+
+@pytest.mark.parametrize("speed_factor", [0.5, 1, 2, 4])
+@pytest.mark.parametrize("doubling_tokens", [6000, 20_000, math.inf])
+def test_conversations_teach_the_durations_of_turns_and_whole_prompts(
+    speed_factor, doubling_tokens
+):
+    """K860. Every fourth prompt is uncached, and `speed_factor` is the configuration's error."""
+    model = PrefillModel(build_engine_config(prefill_tokens_per_s=7000, context_tokens=32_768))
+
+    def build_sample(prompt_tokens, cached_tokens):
+        deep_tokens = (prompt_tokens**2 - cached_tokens**2) / 2 / doubling_tokens
+        duration_s = 0.005 + (prompt_tokens - cached_tokens + deep_tokens) / 7000 / speed_factor
+        return model.build_features(prompt_tokens, cached_tokens, False), duration_s
+
+    for turn in range(80):
+        if turn % 4 == 0:
+            model.add_sample(*build_sample(6000, 0))
+        model.add_sample(*build_sample(6400 + 400 * (turn % 40), 6000 + 400 * (turn % 40)))
+    for features, duration_s in (build_sample(12_000, 0), build_sample(12_400, 12_000)):
+        assert model.predict_s(features) == pytest.approx(duration_s, rel=0.3)
 
 
 @pytest.mark.parametrize(("gap_s", "is_chunked"), [(0.0001, False), (0.1, True)])

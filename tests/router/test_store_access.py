@@ -2,7 +2,7 @@
 
 import asyncio
 from types import SimpleNamespace
-from unittest.mock import Mock
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
@@ -37,3 +37,23 @@ def test_only_a_failing_store_is_reported(delay_s, is_failing, expected):
 
     with asyncio.Runner(loop_factory=VirtualLoop) as runner:
         assert runner.run(collect_reports()) == expected
+
+
+@pytest.mark.parametrize(("has_yielded", "max_call_count"), [(False, 45), (True, 0)])
+def test_failure_of_another_router_adds_few_calls(has_yielded, max_call_count):
+    """K2001."""
+    call_store = AsyncMock()
+
+    async def monitor_for_a_minute():
+        calls = dict.fromkeys(("create_object", "get_object", "delete_object"), call_store)
+        other = Member("other", "address", has_objects=False, has_yielded=has_yielded)
+        membership = SimpleNamespace(member=Member("router", "address"), members={"a": other})
+        runtime = Runtime(get_time=asyncio.get_running_loop().time)
+        monitor = StoreAccessMonitor(runtime, membership, Mock(failure_count=0, **calls))
+        for _ in range(60):
+            await monitor._update_member()
+            await asyncio.sleep(1)
+
+    with asyncio.Runner(loop_factory=VirtualLoop) as runner:
+        runner.run(monitor_for_a_minute())
+    assert max_call_count / 2 <= call_store.call_count <= max_call_count

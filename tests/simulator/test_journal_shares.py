@@ -6,6 +6,7 @@ import random
 import pytest
 from msgspec.structs import replace
 
+from hearthline.journal.archiver import INDEX_INTERVAL_S
 from hearthline.journal.space import ADMISSION_QUOTA_FRACTION, JournalSpace
 from hearthline.router.submitter import Submitter
 from hearthline.store import keys
@@ -313,8 +314,8 @@ def test_tenant_whose_outcomes_fill_its_share_stays_refused(monkeypatch, is_rest
     assert cluster.scheduler.run(submit_beyond_share()) == "journal_unavailable"
 
 
-@expect_failure("K183: the outputs of interactive requests are not reserved in the journal")
-def test_running_requests_of_one_tenant_do_not_fill_the_journal(monkeypatch):
+def measure_refusals_beside_large_outputs(monkeypatch):
+    """Return in how many of 180 seconds the other tenant is refused."""
     monkeypatch.setattr("hearthline.store.values._MIN_COMPRESSED_BYTES", 1 << 30)
     cluster = create_cluster(
         gpu_classes=(GpuClass("fast", 1, 12, 8000, 1000, 0.0, 50, 40),),
@@ -327,10 +328,22 @@ def test_running_requests_of_one_tenant_do_not_fill_the_journal(monkeypatch):
     async def submit_after_batch():
         await cluster.wait_until_ready()
         await asyncio.gather(*(submit_background(cluster, router_id, request) for _ in range(24)))
-        await asyncio.sleep(30)
-        return await submit_request(cluster, router_id, 2)
+        error_codes = []
+        for _ in range(180):
+            await asyncio.sleep(1)
+            error_codes.append((await submit_request(cluster, router_id, 2)).calls[0].error_code)
+        return error_codes.count("journal_unavailable")
 
-    assert cluster.scheduler.run(submit_after_batch()).calls[0].error_code is None
+    return cluster.scheduler.run(submit_after_batch())
+
+
+def test_archived_outcomes_leave_a_full_journal_at_once(monkeypatch):
+    assert measure_refusals_beside_large_outputs(monkeypatch) <= INDEX_INTERVAL_S + 5
+
+
+@expect_failure("K183: the outputs of interactive requests are not reserved in the journal")
+def test_running_requests_of_one_tenant_do_not_fill_the_journal(monkeypatch):
+    assert measure_refusals_beside_large_outputs(monkeypatch) == 0
 
 
 @expect_failure("K391: before its first completion, a router cannot know how long requests run")

@@ -6,7 +6,6 @@ from collections import Counter
 import pytest
 from msgspec.structs import replace
 
-from hearthline.node.scheduling.prediction import PrefillModel
 from hearthline.protocol.messages import Decline, Pull, Reserve
 from hearthline.router.placement.external_costs import compute_energy_weight
 from hearthline.router.placement.prompts import build_prompt
@@ -253,7 +252,7 @@ def test_conversations_find_their_caches_over_new_links(event):
 
 
 @pytest.mark.parametrize("seed", range(3))
-def test_long_prompts_leave_the_gpus_of_quick_conversations_alone(seed, monkeypatch):
+def test_long_prompts_leave_the_gpus_of_quick_conversations_alone(seed):
     """Those GPUs are the fastest, and a prompt of 12,000 tokens would block a turn for a second."""
     gpu_classes = (
         GpuClass("fast", 0.25, 8, 10_000, 100, 0.05, 50, 40),
@@ -266,7 +265,6 @@ def test_long_prompts_leave_the_gpus_of_quick_conversations_alone(seed, monkeypa
     ]
     rows += [TraceRow(15_000 + 1500 * i, METRO, "long", "", 12_000, 20, True) for i in range(15)]
     rows.sort(key=lambda row: row.arrival_ms)
-    monkeypatch.setattr(PrefillModel, "add_sample", lambda *arguments: None)  # See K860.
     cluster = create_metro(8, gpu_classes, seed=seed)
     run = run_requests(cluster, plan_requests(rows, seed))
     long_labels = {record.label for record in run.history.requests if record.tenant == "long"}

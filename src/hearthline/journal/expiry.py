@@ -12,6 +12,7 @@ from hearthline.journal.archive_position import read_journal_view
 from hearthline.journal.clock import ExpiryTime
 from hearthline.journal.epochs import end_older_epochs
 from hearthline.journal.queue import BULK_KEY_COUNT, Put, StoredBill, format_time_key, parse_time_s
+from hearthline.journal.space import ADMISSION_QUOTA_FRACTION
 from hearthline.objects.interface import ObjectStore
 from hearthline.store import keys
 from hearthline.store.corruption import decode_entry
@@ -59,7 +60,10 @@ async def remove_archived_outcomes(store: Store, objects: ObjectStore, time: Exp
     view = await read_journal_view(store)
     if not (view.position and view.is_current):
         return
-    advance_s = EARLY_REMOVAL_S * ((await store.get_status()).used_bytes > TARGET_JOURNAL_BYTES)
+    status = await store.get_status()
+    advance_s = EARLY_REMOVAL_S * (status.used_bytes > TARGET_JOURNAL_BYTES)
+    if status.used_bytes > ADMISSION_QUOTA_FRACTION * status.quota_bytes:
+        advance_s = math.inf
     indexed = KeyRange(keys.ARCHIVED, get_archived_key(view.position.indexed_number), 1)
     while entries := (await store.transact(Transaction(reads=[indexed], is_bulk=True))).entries:
         if not (expiring := decode_entry(entries[0], ExpiringKeys)):

@@ -34,6 +34,8 @@ _MAX_BASELINE_DURATION_S = 0.25
 A slower GPU would get too few samples.
 """
 _SHORT_PROMPT_TOKENS = 100
+_CACHED_INDEX, _TOKEN_INDEX = 1, 3
+"""The prefill features that count the cached and the new tokens."""
 
 
 class DurationModel:
@@ -55,6 +57,7 @@ class DurationModel:
         `typical_features`, shortest duration first, are the points at which speeds are compared.
         """
         self.weights = weights
+        self._min_weights = [0.0] * len(weights)
         self._prior_variances = [deviation**2 for deviation in deviations]
         self._covariance = [[0.0] * len(weights) for _ in weights]
         for index, variance in enumerate(self._prior_variances):
@@ -126,7 +129,9 @@ class DurationModel:
         variance = error_s**2 + _compute_dot_product(column, features)
         for index, value in enumerate(column):
             factor, row = value / variance, self._covariance[index]
-            self.weights[index] = max(0.0, self.weights[index] + factor * residual_s)
+            self.weights[index] = max(
+                self._min_weights[index], self.weights[index] + factor * residual_s
+            )
             row[:] = [entry - factor * other for entry, other in zip(row, column, strict=True)]
         change = gain * (min(residual_s**2 / variance, _OUTLIER_SIGMAS**2) - 1)
         constant_fraction = self._constant_variance / error_s**2
@@ -179,6 +184,8 @@ class PrefillModel(DurationModel):
         token_s, step_s = 1 / config.prefill_tokens_per_s, 1 / config.decode_tokens_per_s
         knot_count = ((config.context_tokens - 1) // _FIRST_KNOT_TOKENS).bit_length()
         self._knots = [_FIRST_KNOT_TOKENS << index for index in range(knot_count)]
+        self._first_token_s = token_s
+        """The cost of one of the first positions, after the last prefill that has computed some."""
         # The prior is pessimistic about deep positions, so that a new agent breaks no deadline.
         increments = [token_s * knot / _PRIOR_DOUBLING_TOKENS for knot in self._knots]
         super().__init__(
@@ -190,6 +197,21 @@ class PrefillModel(DurationModel):
                 for tokens in (_SHORT_PROMPT_TOKENS, *_SUMMARY_TOKENS)
             ],
         )
+
+    def add_sample(self, features: Sequence[float], duration_s: float) -> None:
+        """Learn a lower cost of the first positions only from a prefill that has computed some.
+
+        A later turn cannot tell that cost from those of deep positions, or from the overhead.
+        """
+        is_deep = features[_CACHED_INDEX] >= _FIRST_KNOT_TOKENS
+        self._min_weights[_TOKEN_INDEX] = self._first_token_s if is_deep else 0.0
+        if is_deep and self._baseline_s < math.inf:
+            self._min_weights[_TOKEN_INDEX] = min(
+                self._first_token_s, self._baseline_weights[_TOKEN_INDEX]
+            )
+        super().add_sample(features, duration_s)
+        if not is_deep:
+            self._first_token_s = self.weights[_TOKEN_INDEX]
 
     def build_features(
         self, prompt_tokens: int, cached_tokens: int, has_streams: bool
