@@ -87,7 +87,7 @@ or with a suffix on each purpose in `Scheduler.create_rng`, found two bugs that 
 [K1042](bugs/K1042.md) lists the tests that remain sensitive.
 
 After the fixes to 0.9.0, eight other suffixes ran nine of those tests. Seven passed with all eight. The deadline test of flex reservations failed with one, and the three seeds that expose a write by an ended session missed it with four.
-That test now searches further seeds, as the other planted bugs do. Of twelve seeds of the overload, each served over 99% of the requests within a share, and one kept 91.7% of the peak goodput.
+That test now searches further seeds, as the other planted bugs do. Of twelve seeds of the overload, two served under 99% of the requests within a share, one kept only 91.7% of the peak goodput, and one had busy replies of 583 ms at p99.
 
 On real processes, a comparison of two replicas failed in 2 of 22 runs. The first guess was that a refused snapshot always makes the voters restart etcd, and the test was made to wait for that.
 In fact the helper `wait_for_voters` checked one replica after another, and returned while the first was restarting. It now needs all to vote at once, and the test has its original assertion.
@@ -109,9 +109,9 @@ An independent model-run review of release 0.9.0 listed 25 checks that had chang
 | A completion's bill | A record that is only predicted | It is also written within 5 s |
 | A listener's exit | Eight iterations of the loop | It waits until its connections have closed |
 
-Nine were judged justified by that review. These remain weaker:
+That review judged most others justified. These remain weaker:
 
-- The overload's share is 99% over three seeds and 97% for each. Two of twelve seeds had 99.2%, so 99% for each would fail after unrelated changes.
+- The overload's share is 99% over three seeds and 97% for each. Two of twelve seeds had 98.7 and 98.1%, so 99% for each would fail after unrelated changes.
 - A keyed 503 is excused for 15 s after a recovery, although 5.9 s were measured. A batch line that ends within 3 s of a journal's loss may be unbilled ([K6](bugs/K6.md)).
 - No black-box scenario waits for the `never_fetched` record of a turn whose calls all broke.
 - `scripts/core-benchmark` has no threshold, because its result depends on the CPU. CI runs no real engine ([K75](bugs/K75.md)).
