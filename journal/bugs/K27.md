@@ -14,8 +14,7 @@
 
 **Cause:** SQLite's write lock belongs to the process, and only its exit releases it.
 
-**Fix:** None. It needs commits in a separate process, which can be paused too, or routers that kill each other. No data is lost, and etcd
-has no such lock.
+**Fix:** None. SQLite commits under a file lock that only its holder, or that holder's exit, can release. A separate writer process would only move the lock: a terminal's stop, a frozen unit and a paused machine stop that process too. What remains is for routers to kill each other. No data is lost, and etcd has no such lock.
 
 **Test:** `tests/journal/test_sqlite_store.py::test_router_that_is_paused_in_a_commit_blocks_no_other`, expected to fail.
 

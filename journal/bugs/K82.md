@@ -19,4 +19,4 @@ In 4 of 60 seeds it also pulls once or twice later, by design: after a failed ro
 
 **Cost:** None.
 
-**Failed attempts:** No speed work was tried.
+**Failed attempts:** Pinging each idle link every second instead of every 5 s met the goal in 20 of 20 simulated seeds, where the last pull came after at most 1.1 s. With 5 s, 5 of those seeds miss it, by up to 2.8 s. But a router at the peak load then needed 4 to 9% more CPU time for each request, in three side-by-side runs of `scripts/core-benchmark` with 400 homes. Those pulls get no work, so the change was not kept.
