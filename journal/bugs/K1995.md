@@ -1,19 +1,15 @@
-# K1995: Homes that return after a flex backlog began do not speed up a batch
+# K1995: Homes that returned after a flex backlog began did not speed up a batch
 
-**Issue:** If a tenant's flex requests began to wait while only long-context homes were linked, its batch stays slow although other homes have returned
-
-**Workaround:** Cancel the waiting flex requests
-
-**Status:** open
+**Status:** fixed
 
 **Rank:** 2
 
-**Found by:** an independent model-run test of the fix of [K1968](K1968.md), in one run
+**Found by:** an independent model-run test of the fix of [K1968](K1968.md)
 
-**Symptom:** 1 of 200 lines was done after 18 s. The control finished in 2 s. This is a regression: release 0.9.0 holds no line back.
+**Symptom:** 1 of 200 lines was done after 18 s. The control finished in 2 s.
 
-**Cause:** A waiting request is classified once, at its admission, as one that every GPU can run. The batch's lines then wait behind it for 15 s each.
+**Cause:** A waiting request was classified once, at its admission, as one that every GPU can run. The batch's lines then waited behind it for 15 s each.
 
-**Test:** None yet.
+**Fix:** Waiting requests are counted by size and capabilities, and compared with the current GPUs.
 
-**Failed attempts:** None.
+**Test:** `tests/batches/test_progress.py::test_flex_requests_that_wait_for_one_gpu_do_not_hold_back_a_batch`

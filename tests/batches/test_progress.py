@@ -8,8 +8,6 @@ import pytest
 from msgspec.structs import replace
 
 from hearthline.objects.interface import StoredObject
-from hearthline.protocol.pki.credentials import hash_secret
-from hearthline.registry.changes import AddKey
 from hearthline.registry.state import CURRENT
 from hearthline.router.batches import run, window
 from hearthline.router.batches.quota import StorageQuota
@@ -19,7 +17,6 @@ from hearthline.testbed.scenario import Metro
 from hearthline.testbed.simulator import cluster as cluster_module
 from tests.support.batches import build_line, encode_lines
 from tests.support.expected_failures import expect_failure
-from tests.support.registry import apply_directly
 from tests.support.simulator import METRO
 from tests.support.sweep.batches import (
     OTHER_ROUTER,
@@ -303,22 +300,11 @@ def test_key_creates_one_batch_in_the_fleet():
     fleet.run(run_steps)
 
 
-@expect_failure("K1032: each line needs the key that has created its batch")
-def test_batch_outlasts_a_rotation_of_its_key():
-    fleet = Fleet()
-
-    async def run_steps():
-        batch = await create_batch(fleet, build_input(200))
-        for simulated in fleet.cluster.routers.values():
-            rotation = AddKey("tenant", hash_secret("new-key"), revokes_others=True)
-            apply_directly(simulated.router.registry.current, rotation)
-        assert (await wait_for_end(fleet, batch["id"], tenant="new-key"))["status"] == "completed"
-
-    fleet.run(run_steps)
-
-
-def test_flex_requests_that_wait_for_one_gpu_do_not_hold_back_a_batch(monkeypatch):
-    """K1968."""
+@pytest.mark.parametrize("has_absent_homes", [False, True])
+def test_flex_requests_that_wait_for_one_gpu_do_not_hold_back_a_batch(
+    monkeypatch, has_absent_homes
+):
+    """K1968 and K1995."""
     build_node_config = cluster_module.build_node_config
 
     def build_config_with_context(plan, home, settings):
@@ -332,10 +318,17 @@ def test_flex_requests_that_wait_for_one_gpu_do_not_hold_back_a_batch(monkeypatc
     body |= {"fake_output_tokens": 3000}
 
     async def run_steps():
+        agents = list(fleet.cluster.agents.values())[1:] if has_absent_homes else []
+        for agent in agents:
+            agent.kill()
+        await asyncio.sleep(3 * has_absent_homes)
         for router_id in (ROUTER, OTHER_ROUTER) * 36:
             await fleet.call_until_success(
                 router_id, "POST", "responses", body, headers={"hearthline-deadline-ms": 600_000}
             )
+        for agent in agents:
+            agent.start()
+        await asyncio.sleep(7 * has_absent_homes)
         batch = await create_batch(fleet, build_input(30))
         assert (await wait_for_end(fleet, batch["id"], 10))["status"] == "completed"
 

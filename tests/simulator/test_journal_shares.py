@@ -124,7 +124,7 @@ def test_flex_requests_that_reservations_would_delay_past_their_deadline_are_ref
 ):
     results = run_logprob_batch(monkeypatch, max_tokens, has_earlier_completion=True)
     assert results.count("completed") >= min_count
-    assert len(results) - results.count("completed") <= 3  # The estimate omits the round trips.
+    assert len(results) - results.count("completed") <= 3
 
 
 @pytest.mark.parametrize("is_adopted", [False, True])

@@ -160,9 +160,12 @@ class AddKey(BaseChange, frozen=True):
         if self.revokes_others and not is_repeat:
             registry.key_rotations[name] = rotation
             for key_hash in registry.list_key_hashes(self.tenant):
-                is_same_kind = registry.api_keys[key_hash].is_admin == self.is_admin
-                if is_same_kind and key_hash != self.key_hash:
+                old_key = registry.api_keys[key_hash]
+                if old_key.is_admin == self.is_admin and key_hash != self.key_hash:
+                    limit = registry.get_spend_limit(self.tenant, key_hash[:KEY_ID_LENGTH])
                     registry.revoke_key(key_hash)
+                    if limit is None and not (old_key.project_id or self.is_admin):
+                        registry.set_successor(key_hash, self.key_hash, author.wall_time)
 
 
 class ReplaceKey(AddKey, frozen=True):
@@ -192,6 +195,8 @@ class ReplaceKey(AddKey, frozen=True):
             )
             registry.set_spend_limit(self.tenant, key_id, cents)
             registry.reached_limits[f"{self.tenant}/{key_id}"] = reached
+            if hashes[0] in registry.revoked_keys:
+                registry.set_successor(hashes[0], self.key_hash, author.wall_time)
 
 
 class RevokeKey(BaseChange, frozen=True):
@@ -199,7 +204,8 @@ class RevokeKey(BaseChange, frozen=True):
     key_id: Annotated[str, msgspec.Meta(pattern=rf"^[0-9a-f]{{{KEY_ID_LENGTH},64}}\Z")]
 
     def apply(self, registry: Registry, author: Author) -> None:
-        registry.revoke_key(self.find_key_hash(registry))
+        registry.revoke_key(key_hash := self.find_key_hash(registry))
+        registry.set_successor(key_hash, "")
 
     def find_key_hash(self, registry: Registry) -> str:
         # With a revoked match, the repeat of a command must not revoke another key with its ID.

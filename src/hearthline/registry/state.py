@@ -117,6 +117,10 @@ class ApiKey(Stored, frozen=True, gc=False):
     """Set only for a key that its tenant has created, and for one that has replaced such a key."""
     replaced_ids: tuple[str, ...] = ()
     """The keys whose costs count against this key's spend limit, oldest first."""
+    successor_hash: str = ""
+    """For a rotated key, the key whose limits apply to the lines of its unfinished batches."""
+    rotated_at: float = 0.0
+    """The wall time at which it got `successor_hash`."""
 
 
 class KeyRotation(Stored, frozen=True, gc=False):
@@ -301,6 +305,17 @@ class Registry:
             self.api_keys[key_hash] = None
             if not self.list_indexed_hashes(name := f"{key.tenant}/{key_hash[:KEY_ID_LENGTH]}"):
                 self.tenant_keys[name] = None
+
+    def set_successor(self, key_hash: str, successor_hash: str, wall_time: float = 0.0) -> None:
+        key = self.revoked_keys[key_hash]
+        if key.successor_hash != successor_hash:
+            changed = replace(key, successor_hash=successor_hash, rotated_at=wall_time)
+            self.revoked_keys[key_hash] = changed
+
+    def is_fully_revoked(self, key_hash: str) -> bool:
+        """Return whether not even the lines of the key's batches are accepted."""
+        key = self.revoked_keys.get(key_hash)
+        return key is not None and not key.successor_hash
 
     def set_spend_limit(self, tenant: str, scope: str, cents: int | None) -> None:
         limits = self.own_limits.get(tenant, _NO_LIMITS)

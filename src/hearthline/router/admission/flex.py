@@ -1,9 +1,11 @@
 """Admission of flex work: the estimate of its wait, and the pacing of its journal writes."""
 
-from collections import OrderedDict
+from collections import Counter, OrderedDict
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
+from hearthline.journal.records import Prompt
+from hearthline.protocol.capabilities import Capability
 from hearthline.router.fleet.pools import Pool
 
 MAX_CONCURRENT_COMMITS = 4
@@ -20,14 +22,28 @@ class FlexBacklog:
     request_count: int = 0
     waiting_count: int = 0
     """The requests that no GPU has pulled yet."""
-    unrestricted_waiting_count: int = 0
-    """Those of them that every GPU can run, and that therefore wait only if none is free."""
+    waiting_counts: Counter[tuple[int, tuple[Capability, ...]]] = field(default_factory=Counter)
+    """The same, by the bit length of the prompt's token count and by the required capabilities."""
     unfinished_gpu_s: float = 0.0
     finished_gpu_s: float = 0.0
     serial_duration_s: float = 0.0
     """The sum of the unfinished requests' durations, each alone on a GPU."""
     reservation_byte_s: float = 0.0
     """The sum of each such duration times the journal space that its request reserves."""
+
+    def add_waiting(self, prompt: Prompt, count: int) -> None:
+        self.waiting_count += count
+        self.waiting_counts[prompt.token_count.bit_length(), prompt.features.capabilities] += count
+
+    def count_unrestricted(self, pool: Pool) -> int:
+        """Return the waiting requests that every GPU can run now, so that no GPU is free."""
+        kinds = pool.list_kinds()
+        return sum(
+            count
+            for (bit_length, required), count in self.waiting_counts.items()
+            if 1 << bit_length <= pool.min_context_tokens
+            and (not required or pool.select_capable_kinds(required).issuperset(kinds))
+        )
 
     def estimate_wait_s(
         self, pool: Pool, metro_count: float, deadline_s: float, now: float

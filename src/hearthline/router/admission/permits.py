@@ -32,6 +32,8 @@ _OUTPUT_STEP_BYTES = 8 << 10
 _MAX_RESERVED_LOGPROB_TOKENS = 1024
 _MAX_QUEUED_PROMPT_BYTES = 32 << 20
 """Beyond this, a tenant's waiting flex requests keep their prompts only in the journal."""
+_HANDOVER_S = 0.2
+"""The grant, the outcome's commit and the next pull, during which a flex reservation is unused."""
 _OUTPUT_BYTES_PER_TOKEN = 16
 """Four times the size of plain text, which is also compressed in the journal."""
 
@@ -56,12 +58,6 @@ def _indicates_full_metro(demand: Demand, now: float) -> bool:
     )
 
 
-def _fits_every_gpu(pool: Pool, demand: Demand) -> bool:
-    required = demand.prompt.features.capabilities
-    is_supported = not required or pool.select_capable_kinds(required).issuperset(pool.list_kinds())
-    return is_supported and demand.prompt.token_count <= pool.min_context_tokens
-
-
 def _estimate_max_output_bytes(features: PromptFeatures, context_tokens: int) -> int:
     token_bytes = _OUTPUT_BYTES_PER_TOKEN
     if Capability.LOGPROBS in features.capabilities:
@@ -75,7 +71,7 @@ def _estimate_reservation(pool: Pool, demand: Demand) -> tuple[int, float]:
     features = demand.prompt.features
     output_tokens = features.limit_tokens(round(pool.estimate_output_tokens(prompt_tokens)))
     duration_s = prompt_tokens / gpus.mean_prefill_rate + output_tokens / gpus.typical_decode_rate
-    return _estimate_max_output_bytes(features, pool.min_context_tokens), duration_s
+    return _estimate_max_output_bytes(features, pool.min_context_tokens), duration_s + _HANDOVER_S
 
 
 class TenantAllocations:
@@ -121,7 +117,6 @@ class AdmissionPermit:
         "_is_adopted",
         "_is_moving",
         "_is_uncounted",
-        "_is_unrestricted",
         "_is_waiting",
         "_node_id",
         "_offered_at",
@@ -152,7 +147,6 @@ class AdmissionPermit:
         self._byte_count = byte_count
         self._is_adopted = is_adopted
         self._has_slot = self._is_waiting = True
-        self._is_unrestricted = demand.priority is Priority.FLEX and _fits_every_gpu(pool, demand)
         self._is_uncounted = self._is_moving = False
         self._starting_work = self._output_bytes = 0
         self._charged_output_bytes = self._resident_bytes = self._unloaded_bytes = 0
@@ -220,8 +214,7 @@ class AdmissionPermit:
         elif offer and is_flex and self._is_waiting:
             self._is_waiting = False
             backlog = self._allocations.flex_backlogs[self.demand.tenant, self.demand.model]
-            backlog.waiting_count -= 1
-            backlog.unrestricted_waiting_count -= self._is_unrestricted
+            backlog.add_waiting(self.demand.prompt, -1)
 
     def record_wait(self, pool: Pool, context_tokens: int, now: float) -> None:
         """Count a request that waits to move, unless the only slots left are too small for it."""
@@ -315,8 +308,7 @@ class AdmissionPermit:
                 allocations.get_time()
             )
             backlog.request_count += sign
-            backlog.waiting_count += sign * self._is_waiting
-            backlog.unrestricted_waiting_count += sign * self._is_waiting * self._is_unrestricted
+            backlog.add_waiting(demand.prompt, sign * self._is_waiting)
             backlog.unfinished_gpu_s += sign * self._flex_gpu_s
             reserved_bytes, duration_s = self._flex_reservation
             backlog.serial_duration_s += sign * duration_s

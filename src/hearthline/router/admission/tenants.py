@@ -9,6 +9,9 @@ from hearthline.registry.key_proofs import KeyProof, create_proof, verify_proof
 from hearthline.registry.state import ApiKey, Registry
 from hearthline.router import failures
 
+_BATCH_GRACE_S = 86_400.0
+"""A batch's completion window, for which its lines outlast its key's rotation or expiry."""
+
 
 class RegistryCopy(Protocol):
     """The part of `RegistryFollower` that authentication needs."""
@@ -53,8 +56,10 @@ class Tenants:
             raise RequestError(failures.INVALID_API_KEY)
         return self.authenticate_hash(hash_secret(api_key), is_admin)
 
-    def authenticate_hash(self, key_hash: str, is_admin: bool = False) -> str:
-        if tenant := self._find_tenant(key_hash, is_admin):
+    def authenticate_hash(
+        self, key_hash: str, is_admin: bool = False, *, is_batch_line: bool = False
+    ) -> str:
+        if tenant := self._find_tenant(key_hash, is_admin, is_batch_line=is_batch_line):
             return tenant
         is_complete = self._registry.is_complete
         raise RequestError(failures.INVALID_API_KEY if is_complete else failures.REGISTRY_STALE)
@@ -77,6 +82,7 @@ class Tenants:
         *,
         is_continuation: bool = False,
         is_admin: bool = False,
+        is_batch_line: bool = False,
     ) -> None:
         """Raise `RequestError` unless a client of `tenant` has sent its key to `caller_metro`.
 
@@ -84,7 +90,7 @@ class Tenants:
         A revoked key may continue a call that it began.
         """
         if not is_continuation:
-            self._find_tenant(proof.key_hash, is_admin)
+            self._find_tenant(proof.key_hash, is_admin, is_batch_line=is_batch_line)
         if not (key := self._find_key(proof.key_hash)):
             raise RequestError(failures.REGISTRY_STALE)
         if (key.tenant, key.is_admin) != (tenant, is_admin) or not verify_proof(
@@ -92,14 +98,26 @@ class Tenants:
         ):
             raise RequestError(failures.INVALID_API_KEY)
 
+    def resolve_batch_key(self, key_hash: str) -> str:
+        """Return the hash of the key whose validity and limits apply to a batch of `key_hash`."""
+        registry, min_time = self._registry, self._get_wall_time() - _BATCH_GRACE_S
+        while (key := registry.current.revoked_keys.get(key_hash)) and key.successor_hash:
+            ended_at = min(key.rotated_at, key.expires_at or key.rotated_at)
+            if ended_at <= min_time or key_hash in registry.pending_revocations:
+                break
+            key_hash = key.successor_hash
+        return key_hash
+
     def _find_key(self, key_hash: str) -> ApiKey | None:
         """Return a valid or a revoked key."""
         registry = self._registry.current
         return registry.api_keys.get(key_hash) or registry.revoked_keys.get(key_hash)
 
-    def _find_tenant(self, key_hash: str, is_admin: bool) -> str | None:
+    def _find_tenant(self, key_hash: str, is_admin: bool, *, is_batch_line: bool) -> str | None:
         """Return None for an unknown key. Raises `RequestError` for any other invalid one."""
-        registry = self._registry.current
+        registry, grace_s = self._registry.current, 0.0
+        if is_batch_line:
+            key_hash, grace_s = self.resolve_batch_key(key_hash), _BATCH_GRACE_S
         key = registry.api_keys.get(key_hash)
         if key_hash in (self._registry.pending_revocations if key else registry.revoked_keys):
             raise RequestError(failures.INVALID_API_KEY)
@@ -112,7 +130,7 @@ class Tenants:
             raise RequestError(failures.JOURNAL_UNAVAILABLE)
         if key.is_admin != is_admin:
             raise RequestError(failures.ADMIN_KEY_NEEDED if is_admin else failures.API_KEY_NEEDED)
-        if key.expires_at and key.expires_at <= self._get_wall_time():
+        if key.expires_at and key.expires_at + grace_s <= self._get_wall_time():
             raise RequestError(failures.EXPIRED_API_KEY)
         return key.tenant
 

@@ -144,7 +144,7 @@ class Dispatcher:
         router = self._router
         if submission.route.metro == router.config.metro:
             await self._wait_for_queue(submission.tenant, submission.model)
-        router.tenants.authenticate_hash(submission.key.key_hash)
+        router.tenants.authenticate_hash(submission.key.key_hash, is_batch_line=True)
         submission = replace(submission, received_at=router.runtime.get_time())
         handle = await router.service.submit(submission)
         record_id(handle.info.request_id)

@@ -53,16 +53,12 @@ _logger = logging.getLogger(__name__)
 
 
 class InvalidKeyError(Exception):
-    """The batch's API key was revoked or has expired, so no further line can start.
-
-    A metro that accepted such a key's lines would accept a stolen router's too. See
-    journal/bugs/K1032.md.
-    """
+    """The batch's API key was revoked, so no further line can start. See `resolve_batch_key`."""
 
     def __init__(self, key_hash: str) -> None:
         super().__init__(
             f"The API key with the ID {key_hash[:KEY_ID_LENGTH]}, which created the batch, was "
-            "revoked or has expired. Submit the lines of the error file again with a valid key."
+            "revoked. Submit the lines of the error file again with a valid key."
         )
         self.batch_error = BatchError(_INVALID_KEY_CODE, str(self))
 
@@ -171,7 +167,7 @@ class LineRunner:
         if not key.model and (model := self.resolve_model(parse_model(msgspec.Raw(body)))):
             return LaneKey(model)
         try:
-            self._router.tenants.authenticate_hash(source.key.key_hash)
+            self._router.tenants.authenticate_hash(source.key.key_hash, is_batch_line=True)
             submission = await self._codec.parse_body(source, body)
         except RequestError as error:
             is_lasting = failures.is_damage(error) or failures.is_unlisted_metro(error)
@@ -225,7 +221,7 @@ class LineRunner:
 
     def _is_key_invalid(self, source: LineSource) -> bool:
         try:
-            self._router.tenants.authenticate_hash(source.key.key_hash)
+            self._router.tenants.authenticate_hash(source.key.key_hash, is_batch_line=True)
         except RequestError as error:
             return error.failure.code == _INVALID_KEY_CODE
         return False

@@ -164,7 +164,12 @@ class Owner:
     def _check_submission(self, submission: Submission, clock_id: int, caller_metro: str) -> None:
         if clock_id != self._clock_id:
             raise RequestError(failures.NOT_READY)
-        self._tenants.check_key_proof(submission.key, submission.tenant, caller_metro)
+        self._tenants.check_key_proof(
+            submission.key,
+            submission.tenant,
+            caller_metro,
+            is_batch_line=bool(submission.batch_id) and submission.is_flex,
+        )
         age_s = self._dependencies.runtime.get_time() - submission.received_at
         if is_submission_overdue(submission, age_s):
             raise RequestError(failures.ROUTER_STALLED)

@@ -145,6 +145,8 @@ class TenantLimits:
 
     def _build_charge(self, submission: Submission) -> Charge:
         dependencies, key_hash = self._dependencies, submission.key.key_hash
+        if submission.batch_id:
+            key_hash = dependencies.tenants.resolve_batch_key(key_hash)
         prompt, catalogue = submission.prompt, dependencies.catalogue
         return Charge(
             submission.tenant,

@@ -55,8 +55,8 @@ class PendingRevocations:
 
     @property
     def problem(self) -> str:
-        revoked_keys = self._log.current.revoked_keys
-        hashes = [e for e in self.entries if e in self._refused_hashes and e not in revoked_keys]
+        is_revoked = self._log.current.is_fully_revoked
+        hashes = [e for e in self.entries if e in self._refused_hashes and not is_revoked(e)]
         command = f"key revoke {hashes[0][:KEY_ID_LENGTH]}" if hashes else ""
         return command and f"the log refuses a revocation from an outage; repeat `{command}`"
 
@@ -97,7 +97,9 @@ class PendingRevocations:
 
     async def _relay_entry(self, key_hash: str) -> None:
         """An entry that the log refuses, as after its signer's revocation, stays enforced here."""
-        if key_hash not in self._log.current.revoked_keys and (data := self.entries.get(key_hash)):
+        if not self._log.current.is_fully_revoked(key_hash) and (
+            data := self.entries.get(key_hash)
+        ):
             try:
                 await self._log.append_changes(self._key, lambda _: [RelayRevocations(data)])
             except RegistryError:
@@ -106,7 +108,7 @@ class PendingRevocations:
     async def _remove_cached_entries(self) -> None:
         state, log = await self._cache.read_state(), self._log
         pending = state.head.pending_revocations
-        remaining = {h: data for h, data in pending.items() if h not in log.current.revoked_keys}
+        remaining = {h: data for h, data in pending.items() if not log.current.is_fully_revoked(h)}
         if remaining != pending and state.head.position == log.position:
             await self._cache.write_revocations(state, remaining)
 
@@ -124,4 +126,4 @@ class PendingRevocations:
     async def _check_revocation(self, key_hash: str) -> bool:
         with contextlib.suppress(StoreUnavailableError, ObjectStoreUnavailableError):
             await self._reader.read_cache()
-        return key_hash in self.entries or key_hash in self._log.current.revoked_keys
+        return key_hash in self.entries or self._log.current.is_fully_revoked(key_hash)

@@ -83,7 +83,8 @@ class Capacity:
     def count_queued_flex(self, tenant: str, model: str) -> int:
         """Return how many of this router's flex requests wait, although any GPU can run them."""
         backlog = self._allocations.flex_backlogs.get((tenant, model))
-        return backlog.unrestricted_waiting_count if backlog else 0
+        pool = self.fleet.get_pool(model)
+        return backlog.count_unrestricted(pool) if backlog and pool else 0
 
     def _apply_registry(self, changes: ChangedNames) -> None:
         registry = self._storage.registry.current
