@@ -69,11 +69,19 @@ async def test_ended_session_can_write_nothing(journal, store):
 async def test_only_a_dead_session_loses_its_request(journal, store):
     created = await journal.create_request(build_work(), RECORD)
     with pytest.raises(OwnershipLostError):
-        await journal.claim_request(created, "b", 0.0)
+        await journal.claim_request(created, "b")
     await end_session(store, b"a")
-    claimed, work = await journal.claim_request(created, "b", 0.0)
+    claimed, work = await journal.read_claimed_work(await journal.claim_request(created, "b"), 0.0)
     assert (claimed.record.owner, work) == ("b", build_work())
     assert claimed.revision > created.revision
+
+
+async def test_work_is_not_read_for_a_claim_that_another_has_replaced(journal):
+    created = await journal.create_request(build_work(), RECORD)
+    claimed = await journal.claim_request(created, "b", is_forced=True)
+    await journal.claim_request(claimed, "a", is_forced=True)
+    with pytest.raises(OwnershipLostError):
+        await journal.read_claimed_work(claimed, 0.0)
 
 
 async def test_record_and_claim_commit_together_or_not_at_all(journal, store):

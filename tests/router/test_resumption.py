@@ -117,6 +117,23 @@ async def test_next_attempt_is_followed_only_if_the_client_has_no_output(attempt
     assert await resume_stream(FRAMES[:1], respond, attempt) == expected
 
 
+async def test_client_whose_first_output_came_from_a_replay_learns_of_the_abandonment():
+    """K2200."""
+    replays = [FRAMES[:5]]
+
+    async def respond(request):
+        if request.query.get("attempt") == "2":
+            return await create_replay([FRAMES[0], *FRAMES[10:]])(request)
+        if not replays:
+            return web.json_response({"error": ERROR}, status=409)
+        response = await create_replay(replays.pop())(request)
+        request.transport.abort()
+        return response
+
+    result = await resume_stream(FRAMES[:1], respond, attempt=0)
+    assert result == (b"".join([*FRAMES[1:5], ERROR_FRAME]), True)
+
+
 def test_slot_holds_the_peers_with_the_longest_addresses():
     peers = [Peer(f"{'a' * 253}:65535", "f" * 64)] * MAX_PEER_COUNT
     assert decode_peers(encode_peers(peers)) == peers

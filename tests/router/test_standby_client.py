@@ -1,5 +1,6 @@
 """What a router tells a standby that reads late, or restarts."""
 
+import asyncio
 import contextlib
 import mmap
 import os
@@ -11,6 +12,8 @@ from unittest.mock import Mock
 
 import pytest
 
+from hearthline.protocol.batching import Batcher
+from hearthline.router.api.channel import Channel
 from hearthline.router.api.event_stream import EventStream
 from hearthline.router.api.response import ResponseWriter
 from hearthline.router.api.standby import StandbyClient
@@ -98,7 +101,9 @@ def test_socket_is_never_paired_with_another_connections_stream(tmp_path, seed):
 async def test_each_checkpoint_precedes_its_write():
     table, offsets = mmap.mmap(-1, SLOT_BYTES), []
     (slot := SlotWriter(table, 0)).start_stream(ResumeCall("/", {}, -1, None, True))
-    channel = SimpleNamespace(written_bytes=0, is_closing=False, is_congested=False)
+    channel = SimpleNamespace(
+        written_bytes=0, is_closing=False, is_congested=False, has_batched_output=False
+    )
 
     def write(data):
         channel.written_bytes += len(data)
@@ -113,6 +118,31 @@ async def test_each_checkpoint_precedes_its_write():
     stream.write_events(1, 0, ["token"])
     stream.close()
     assert offsets == [0, 3, 7]
+
+
+async def test_batched_writes_keep_the_checkpoint_of_the_last_sent_one():
+    """K2201."""
+
+    class BatchingChannel(Channel):
+        handle_input = handle_input_end = hold_backlog = handle_all_acknowledged = Mock()
+        handle_end = record_acknowledgement = is_reset_by_client = Mock()
+
+    table, sent, batcher = mmap.mmap(-1, SLOT_BYTES), bytearray(), Batcher()
+    (slot := SlotWriter(table, 0)).start_stream(ResumeCall("/", {}, -1, None, True))
+    channel = BatchingChannel(None, batcher)
+    channel._transport = SimpleNamespace(is_closing=lambda: False, write=sent.extend)
+    gate = Mock(encode_response=lambda call, head, *_: head, service=Mock(is_draining=False))
+    writer = ResponseWriter(channel, gate, Mock(head=Mock(is_keep_alive=True)))
+    renderer = Mock(render_start=lambda: b"a\n\n", render_events=lambda *_: b"bc\n\n")
+    renderer.partial_token_count = None
+    stream = EventStream(writer, {}, renderer, Cursor(attempt=1), Runtime(), slot)
+    batcher.is_active = True
+    for sequence in range(20):
+        stream.write_events(1, sequence, ["token"])
+    stream.close()
+    assert decode_slot(table[:], len(sent))[1].frame_bytes == 3
+    await asyncio.sleep(0)
+    assert decode_slot(table[:], len(sent))[1].frame_bytes == 3 + 20 * 4
 
 
 @pytest.mark.parametrize(("heartbeat_age_s", "is_handed_over"), [(0, True), (20, False)])

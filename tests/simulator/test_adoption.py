@@ -21,7 +21,7 @@ from tests.support.background_requests import (
     read_records,
     submit_background,
 )
-from tests.support.expected_failures import expect_failure, expect_failure_if
+from tests.support.expected_failures import expect_failure
 from tests.support.simulation.failover import start_long_request
 from tests.support.simulation.large_adoptions import count_runs_after_adoption
 from tests.support.simulator import METRO, create_cluster, make_call, submit_request
@@ -361,7 +361,7 @@ def test_attempt_is_adopted_while_commits_take_5_s():
     assert len(cluster.collect_history(0, [], []).engine_runs) == 1
 
 
-@expect_failure_if("has_many_prompts", "K121: a claim waits for the read of its prompt")
+@pytest.mark.parametrize("has_many_prompts", [False, True])
 def test_attempts_with_large_prompts_survive_their_router(monkeypatch, has_many_prompts):
     request_count = 48 if has_many_prompts else 12
     assert count_runs_after_adoption(monkeypatch, request_count, 3e6) == request_count

@@ -5,12 +5,12 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
+from hearthline.journal.requests import RequestJournal
 from hearthline.node import agent
 from hearthline.node.unclaimed import assign_unclaimed
 from hearthline.protocol.messages import UNCLAIMED_TIMEOUT_S
 from hearthline.router.admission.control import AdmissionControl
 from hearthline.testbed.simulator.network import cut_routes
-from tests.support.expected_failures import expect_failure
 from tests.support.simulation.failover import (
     LONG_OUTPUT_TOKENS,
     count_runs_after_partition,
@@ -193,12 +193,31 @@ def test_finished_attempt_of_a_live_owner_is_not_reported(monkeypatch):
     assert not reports
 
 
-@expect_failure("K492: a link that fails just before an attempt's end looks idle")
+def test_finished_attempt_is_not_reported_while_its_owner_waits_for_a_commit(monkeypatch):
+    cluster, reports, finalize_request = create_cluster(), [], RequestJournal.finalize_request
+    monkeypatch.setattr(
+        agent, "assign_unclaimed", lambda *a: reports.extend(assign_unclaimed(*a)) or {}
+    )
+
+    async def finalize_late(*arguments):
+        await asyncio.sleep(8)
+        return await finalize_request(*arguments)
+
+    async def complete_request():
+        await cluster.wait_until_ready()
+        record = await submit_request(cluster, next(iter(cluster.routers)), 60)
+        assert record.calls[0].result == "completed"
+        await asyncio.sleep(12)
+
+    monkeypatch.setattr(RequestJournal, "finalize_request", finalize_late)
+    cluster.scheduler.run(complete_request())
+    assert not reports
+
+
 def test_attempt_that_finishes_right_after_the_partition_is_adopted():
     assert count_runs_after_partition(60) == 1
 
 
-@expect_failure("K472: a router without memory for flex work cannot adopt the request")
 def test_polls_through_a_full_router_keep_a_queued_flex_request(monkeypatch):
     monkeypatch.setattr(AdmissionControl, "can_adopt_flex", lambda _: False)
     assert poll_queued_request_in_partition(wait_s=1).error_code != "request_cancelled"

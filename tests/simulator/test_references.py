@@ -11,7 +11,6 @@ from hearthline.router.requests.attempt import Attempt
 from hearthline.router.submitter import Submitter
 from hearthline.store import keys
 from hearthline.testbed.scenario import Links
-from tests.support.expected_failures import expect_failure
 from tests.support.simulation.bills import count_received_tokens
 from tests.support.simulation.references import ServiceReader, count_referenced_tokens
 from tests.support.simulator import METRO, create_cluster, make_call, submit_request
@@ -73,7 +72,6 @@ def test_call_that_meets_an_adoption_waits_for_the_replay(monkeypatch, seed, is_
     assert referenced_count >= received_count > 0
 
 
-@expect_failure("K329: only the silent home has the text", raises=RequestError)
 def test_cancel_keeps_the_text_of_a_home_that_is_silent_for_9_s(monkeypatch):
     store_responses(monkeypatch)
     cluster = create_cluster()

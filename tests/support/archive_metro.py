@@ -155,7 +155,8 @@ class Metro:
         async for page in self.journal.scan_records("denver", self.wall_time):
             for orphan in page:
                 with pytest.raises(OwnershipLostError):
-                    await self.journal.claim_request(orphan, "a", self.wall_time)
+                    claimed = await self.journal.claim_request(orphan, "a")
+                    await self.journal.read_claimed_work(claimed, self.wall_time)
 
     async def clean_stores(self, client):
         await expire_texts(client, ExpiryTime(self.time_s))

@@ -117,7 +117,8 @@ async def is_adopted(store, orphan):
     puts = [(keys.SESSION + b"b", encode_value(Member("router", "")))]
     await store.transact(Transaction(puts=puts, deletes=[keys.SESSION + b"a"]))
     try:
-        await create_journal(store).claim_request(orphan, "b", 300.0)
+        journal = create_journal(store)
+        await journal.read_claimed_work(await journal.claim_request(orphan, "b"), 300.0)
     except OwnershipLostError:
         return False
     return True

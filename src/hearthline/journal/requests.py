@@ -146,31 +146,38 @@ class RequestJournal(OutcomeStore):
         return start_operation(self._store, operation, delay_s)
 
     async def claim_request(
-        self, orphan: VersionedRecord, session_id: str, wall_time: float, *, is_forced: bool = False
-    ) -> tuple[VersionedRecord, Work]:
-        """Make `session_id` the owner of `orphan`.
+        self, orphan: VersionedRecord, session_id: str, *, is_forced: bool = False
+    ) -> VersionedRecord:
+        """Make `session_id` the owner of `orphan`. `read_claimed_work` must follow."""
+        record = replace(orphan.record, owner=session_id)
+        if orphan.record is _CORRUPT_RECORD:
+            return replace(orphan, record=record)
+        return await self.update_record(orphan, record, is_forced=is_forced)
 
-        If its record or its work is corrupt or predates a restore, commit a failure and raise
-        `OwnershipLostError`.
+    async def read_claimed_work(
+        self, current: VersionedRecord, wall_time: float
+    ) -> tuple[VersionedRecord, Work]:
+        """Read what the new owner needs, or raise `OwnershipLostError` if the record has changed.
+
+        If the record or its work is corrupt or predates a restore, commit a failure and raise too.
         """
-        key = keys.WORK + _encode_id(orphan.request_id)
-        reads, is_bulk = [key, keys.GENERATION], bool(orphan.record.large_work_bytes)
-        outputs_key = keys.ABANDONED_OUTPUTS + _encode_id(orphan.request_id)
-        if orphan.record.abandoned_attempts:
-            reads.append(outputs_key)
+        name = _encode_id(current.request_id)
+        record_key, key = keys.RECORD + name, keys.WORK + name
+        reads, is_bulk = [record_key, key, keys.GENERATION], bool(current.record.large_work_bytes)
+        if current.record.abandoned_attempts:
+            reads.append(keys.ABANDONED_OUTPUTS + name)
         result = await self._store.transact(Transaction(reads=reads, is_bulk=is_bulk))
-        entry = result.find_entry(key)
+        stored_record, entry = result.find_entry(record_key), result.find_entry(key)
+        if not stored_record or stored_record.revision != current.revision:
+            raise OwnershipLostError
         work = decode_entry(entry, Work) if entry else None
         is_restored = entry and predates_restore(entry, result)
-        current = replace(orphan, record=replace(orphan.record, owner=session_id))
-        if orphan.record is not _CORRUPT_RECORD:
-            current = await self.update_record(orphan, current.record, is_forced=is_forced)
-            if entry and work and not is_restored:
-                if stored := result.find_entry(outputs_key):
-                    outputs = decode_entry(stored, tuple[AttemptOutput, ...])
-                    current = replace(current, abandoned_outputs=outputs or ())
-                return replace(current, work_bytes=len(entry.value)), work
-        request_id = orphan.request_id.encode(errors="replace").decode()
+        if entry and work and not is_restored and decode_entry(stored_record, Record):
+            if stored := result.find_entry(keys.ABANDONED_OUTPUTS + name):
+                outputs = decode_entry(stored, tuple[AttemptOutput, ...])
+                current = replace(current, abandoned_outputs=outputs or ())
+            return replace(current, work_bytes=len(entry.value)), work
+        request_id = current.request_id.encode(errors="replace").decode()
         info = work.info if work else build_unknown_info(request_id, "")
         outcome = (build_lost_outcome if is_restored else build_corrupt_outcome)(info, wall_time)
         assert outcome.failure

@@ -14,8 +14,7 @@ from hearthline.protocol.request_ids import parse_metro
 _CLOSED_LINK_DELAY_S = 2.0
 """The delay after a link's close, by which a live owner has handed the request over itself."""
 _SILENT_LINK_DELAY_S = 3.0
-"""A router pings the link of a running attempt every second."""
-_MISSED_PING_S = 1.25
+"""A router pings the link of an attempt until it confirms that."""
 _ROUTER_TIMEOUT_S = 2.0
 """One router is asked at a time, so that their claims do not compete."""
 _REPORT_DELAY_S = 2.0
@@ -71,10 +70,7 @@ def assign_unclaimed(
         request_id, holder = attempt.key[0], attempt.route[0] if attempt.route else None
         overdue_s = now - attempt.unclaimed_since - _CLOSED_LINK_DELAY_S
         if holder:
-            holder_heard_at = heard_at.get(holder, now)
-            if not attempt.is_active() and attempt.finished_at - holder_heard_at < _MISSED_PING_S:
-                continue  # The link may be silent only because it is idle.
-            overdue_s = now - holder_heard_at - _SILENT_LINK_DELAY_S
+            overdue_s = now - heard_at.get(holder, now) - _SILENT_LINK_DELAY_S
         if overdue_s < 0:
             continue
         metro = parse_metro(request_id)

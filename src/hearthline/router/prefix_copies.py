@@ -180,7 +180,7 @@ class PrefixCopier:
             attempt.end(None)
             node.link.send(Cancel(node.allocate_handle(), request_id, 1, 0))
             raise
-        node.link.defer(Confirm(request_id, 1))
+        node.link.send(Confirm(request_id, 1))
         if isinstance(result, AttemptLost):
             if result.cause in CRASH_CAUSES and not self._has_recent_crash(tenant):
                 self._counters.record_crash(tenant, attempt.ended_at, _CRASH_WEIGHT)

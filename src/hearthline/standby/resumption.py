@@ -44,7 +44,7 @@ _logger = logging.getLogger(__name__)
 class _ResumeError(Exception):
     """No further call can continue the stream. `fields` are those of the client's error."""
 
-    def __init__(self, cause: str, fields: Mapping[str, object] = _CUT_ERROR) -> None:
+    def __init__(self, cause: str, fields: Mapping[str, object]) -> None:
         super().__init__(cause)
         self.fields = fields
 
@@ -83,8 +83,10 @@ class Resumption:
         self._call = call
         self._position = checkpoint.frame_bytes, checkpoint.frame_crc
         """The length and the CRC of the frames that the client has, without comments."""
-        self._has_output = bool(checkpoint.attempt)
+        self._may_change_attempt = call.is_fresh and not checkpoint.attempt
         self._attempt = checkpoint.attempt or call.attempt
+        self._mismatch_error: Mapping[str, object] = _CUT_ERROR
+        """For a replay that differs. Another attempt's does if an earlier replay had output."""
         self._has_ended = False
 
     async def run(self, client: socket.socket) -> None:
@@ -171,11 +173,11 @@ class Resumption:
                 await _drain_writer(writer)
                 timeout.reschedule(asyncio.get_running_loop().time() + RESUME_TIMEOUT_S)
         if position != self._position:
-            raise _ResumeError("the replay differs from what the client has")
+            raise _ResumeError("the replay differs from what the client has", self._mismatch_error)
 
     def _has_reached_checkpoint(self, position: tuple[int, int]) -> bool:
         if position[0] >= self._position[0] and position != self._position:
-            raise _ResumeError("the replay differs from what the client has")
+            raise _ResumeError("the replay differs from what the client has", self._mismatch_error)
         return position == self._position
 
     def _rank_sources(self) -> list[tuple[Peer, bytes | None]]:
@@ -203,12 +205,11 @@ class Resumption:
 
     def _handle_error(self, body: bytes) -> None:
         error = msgspec.json.decode(body, type=_ErrorBody).error
-        if error.next_attempt and self._call.is_fresh and not self._has_output:
-            self._attempt = error.next_attempt
+        fields = msgspec.json.decode(body)["error"]
+        if error.next_attempt and self._may_change_attempt:
+            self._attempt, self._mismatch_error = error.next_attempt, fields
         elif not error.is_transient:
-            raise _ResumeError(
-                f"a router answered {error.code}", msgspec.json.decode(body)["error"]
-            )
+            raise _ResumeError(f"a router answered {error.code}", fields)
 
     def _render_error(self, error: Mapping[str, object]) -> bytes:
         """Return the event with which a router would end the stream, without a sequence number."""

@@ -86,14 +86,17 @@ class SlotWriter:
         encoded = msgspec.json.encode(call)
         _CALL.pack_into(self._table, self._start + _CHECKPOINTS_BYTES, encoded)
 
-    def record_write(self, socket_offset: int, frames: bytes, attempt: int) -> None:
+    def record_write(
+        self, socket_offset: int, frames: bytes, attempt: int, *, is_batched: bool = False
+    ) -> None:
         """Note a write that will end at `socket_offset`. For a comment, `frames` is empty.
 
         Call this before the write, because the router may die as soon as that has happened.
+        A write that `is_batched` with the previous one replaces that one's checkpoint.
         """
         self._frame_bytes += len(frames)
         self._frame_crc = zlib.crc32(frames, self._frame_crc)
-        self._write_count += 1
+        self._write_count += not is_batched
         start = self._start + self._write_count % _CHECKPOINT_COUNT * _CHECKPOINT.size
         _CHECKPOINT.pack_into(
             self._table, start, socket_offset, self._frame_bytes, self._frame_crc, attempt

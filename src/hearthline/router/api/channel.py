@@ -129,6 +129,11 @@ class Channel(asyncio.Protocol, abc.ABC):
     def has_unacknowledged_reply(self) -> bool:
         return bool(self._unacknowledged)
 
+    @property
+    def has_batched_output(self) -> bool:
+        """Whether the next write reaches the socket together with the previous one."""
+        return bool(self._unsent)
+
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
         self._transport.set_write_buffer_limits(WRITE_BUFFER_BYTES)

@@ -206,7 +206,8 @@ class EventStream:
         if self._standby_slot and not self._channel.is_closing:
             attempt = (self._cursor.attempt or 0) if self.has_output else 0
             end_offset = self._channel.written_bytes + len(chunk)
-            self._standby_slot.record_write(end_offset, b"" if is_comment else frames, attempt)
+            frames, is_batched = b"" if is_comment else frames, self._channel.has_batched_output
+            self._standby_slot.record_write(end_offset, frames, attempt, is_batched=is_batched)
         self._channel.write(chunk)
 
     async def _write_backlog(self) -> None:

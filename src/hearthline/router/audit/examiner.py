@@ -287,7 +287,7 @@ class Examiner:
         while not has_diverged and runtime.get_time() < now + _CANARY_TIMEOUT_S:
             await asyncio.wait([listener.result], timeout=_CHECK_INTERVAL_S)
             if listener.result.done():
-                node.link.defer(Confirm(request_id, 1))
+                node.link.send(Confirm(request_id, 1))
                 return listener.result.result(), attempt.ended_at - now
             has_diverged = evidence.has_diverged(canary, evidence.extract_text(attempt.events))
         attempt.end(None)

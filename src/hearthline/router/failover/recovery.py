@@ -15,6 +15,7 @@ from hearthline.journal.records import LARGE_WORK_BYTES, Record
 from hearthline.journal.requests import OwnershipLostError, VersionedRecord
 from hearthline.protocol.messages import MAX_UNCLAIMED_COUNT
 from hearthline.protocol.request_ids import parse_metro
+from hearthline.router.failover.attempt_hold import hold_attempt
 from hearthline.router.failover.byte_limiter import ByteLimiter
 from hearthline.router.requests import events
 from hearthline.router.requests.dependencies import Dependencies
@@ -26,7 +27,9 @@ _SWEEP_INTERVAL_S_PER_ROUTER = 5.0
 _RESWEEP_DELAY_S = 0.5
 _NO_FLEET_PASS_COUNT = 12
 """Passes that a router without homes leaves to others before it claims orphans itself."""
-_MAX_CLAIM_BYTES = 4 << 20
+_MAX_CLAIM_COUNT = 128
+"""The limit on the claims that await their commit."""
+_MAX_READ_BYTES = 4 << 20
 """The limit on the prompts being read, for started requests and again for queued flex work."""
 _UNCLAIMED_RETRY_DELAY_S = 0.5
 _PROBE_TIMEOUT_S = 0.5
@@ -57,9 +60,11 @@ class Recovery:
         self._requests = requests
         self._is_due = asyncio.Event()
         self._membership.takeover_listeners.append(self._handle_takeover)
-        self._running_claims = ByteLimiter(_MAX_CLAIM_BYTES)
-        self._queued_claims = ByteLimiter(_MAX_CLAIM_BYTES)
-        self._claiming_ids: set[str] = set()
+        self._claim_slots = asyncio.Semaphore(_MAX_CLAIM_COUNT)
+        self._running_reads = ByteLimiter(_MAX_READ_BYTES)
+        self._queued_reads = ByteLimiter(_MAX_READ_BYTES)
+        self._adoptions: dict[str, asyncio.Event] = {}
+        """An event for the end of each adoption whose claim has been sent, by request ID."""
         self._unclaimed_ids = defaultdict[str, set[str]](set)
         """The requests that each node has reported, and that are being taken over."""
         self._was_sweep_interrupted = False
@@ -76,7 +81,7 @@ class Recovery:
         """Take over attempts that their node will soon stop, without waiting for a sweep."""
         pending = self._unclaimed_ids[node_id]
         for request_id in request_ids:
-            is_known = request_id in pending or request_id in self._claiming_ids
+            is_known = request_id in pending or request_id in self._adoptions
             if is_known or parse_metro(request_id) != self._metro:
                 continue
             if len(pending) < MAX_UNCLAIMED_COUNT and not self._readiness.is_withdrawn:
@@ -93,6 +98,11 @@ class Recovery:
             self._is_due.clear()
             has_orphans = await self._sweep_records(pass_index)
             pass_index = pass_index + 1 if has_orphans else 0
+
+    async def wait_for_adoption(self, request_id: str) -> None:
+        """Return once this router is not adopting the request."""
+        if adoption_end := self._adoptions.get(request_id):
+            await adoption_end.wait()
 
     async def take_over_request(
         self, current: VersionedRecord, *, needs_node: bool, is_owner_down: bool = False
@@ -140,7 +150,7 @@ class Recovery:
             found = await self._journal.read_record(request_id)
             # A home's word counts only for its own attempts.
             is_running = found and found.record.node_id == node_id
-            if found and is_running and request_id not in self._claiming_ids:
+            if found and is_running and request_id not in self._adoptions:
                 is_own = found.record.owner == self._membership.session_id
                 if not is_own or self._is_orphan(found):
                     await self.take_over_request(found, needs_node=True)
@@ -193,7 +203,8 @@ class Recovery:
         """
         owner = current.record.owner
         if owner == self._membership.session_id:
-            return current.request_id not in self._requests.by_id
+            request_id = current.request_id
+            return request_id not in self._requests.by_id and request_id not in self._adoptions
         return owner not in self._membership.members
 
     def _should_claim(self, orphan: VersionedRecord, pass_index: int) -> bool:
@@ -209,36 +220,52 @@ class Recovery:
         return watchers[index] == self._membership.session_id
 
     async def _adopt_request(self, previous: VersionedRecord, *, is_forced: bool = False) -> bool:
-        membership, limiter = self._membership, self._running_claims
-        byte_count = LARGE_WORK_BYTES
-        if is_backlog := _is_queued_flex(previous.record) and not is_forced:
-            limiter, byte_count = self._queued_claims, 2 * LARGE_WORK_BYTES
-        async with limiter.hold_bytes(max(byte_count, previous.record.large_work_bytes)):
-            adopted = self._requests.by_id.get(previous.request_id)
-            if adopted and adopted.state.revision > previous.revision:
-                return False
-            if is_backlog and not self._has_flex_memory():
-                return False  # It stays in the journal, until a router has memory for it.
-            session_id = membership.session_id
-            is_leaving = self._readiness.is_stopping if is_forced else self._readiness.is_withdrawn
-            if not session_id or is_leaving or not membership.is_journal_available:
-                return False
-            self._claiming_ids.add(previous.request_id)
+        """Claim the record, and then read the prompt, so that no read delays an attempt's claim."""
+        request_id, membership = previous.request_id, self._membership
+        work_bytes = max(LARGE_WORK_BYTES, previous.record.large_work_bytes)
+        is_backlog = _is_queued_flex(previous.record) and not is_forced
+        async with contextlib.AsyncExitStack() as stack:
+            if is_backlog:
+                byte_count = max(2 * LARGE_WORK_BYTES, work_bytes)
+                await stack.enter_async_context(self._queued_reads.hold_bytes(byte_count))
             try:
-                current, work = await self._journal.claim_request(
-                    previous, session_id, self._runtime.get_wall_time(), is_forced=is_forced
-                )
+                async with self._claim_slots:
+                    if not (session_id := self._get_claiming_session(previous, is_forced)):
+                        return False
+                    self._adoptions[request_id] = asyncio.Event()
+                    stack.callback(lambda: self._adoptions.pop(request_id).set())
+                    current = await self._journal.claim_request(
+                        previous, session_id, is_forced=is_forced
+                    )
+                if current.record.node_id:
+                    hold = hold_attempt(self._fleet, membership, current)
+                    stack.callback(self._runtime.spawn_task(hold).cancel)
+                if not is_backlog:
+                    await stack.enter_async_context(self._running_reads.hold_bytes(work_bytes))
+                wall_time = self._runtime.get_wall_time()
+                current, work = await self._journal.read_claimed_work(current, wall_time)
             except OwnershipLostError:
                 return False
             except StoreUnavailableError:
                 if is_forced:
-                    self._is_due.set()  # If the claim committed after all, a sweep finds it.
+                    self._is_due.set()  # If the claim has committed, a sweep finds it.
                 return False
-            finally:
-                self._claiming_ids.discard(previous.request_id)
-        if membership.session_id == session_id:
-            self._requests.adopt_request(work, current)
-            self._metrics.adoptions.inc()
-            fields = {"request_id": previous.request_id, "previous_owner": previous.record.owner}
-            _logger.info("request adopted", extra=fields)
+            if membership.session_id == session_id:
+                self._requests.adopt_request(work, current)
+                self._metrics.adoptions.inc()
+                fields = {"request_id": request_id, "previous_owner": previous.record.owner}
+                _logger.info("request adopted", extra=fields)
         return True
+
+    def _get_claiming_session(self, previous: VersionedRecord, is_forced: bool) -> str | None:
+        """Return this router's session, or None if it must not claim `previous` now."""
+        adopted = self._requests.by_id.get(previous.request_id)
+        if previous.request_id in self._adoptions or (
+            adopted and adopted.state.revision > previous.revision
+        ):
+            return None
+        if _is_queued_flex(previous.record) and not (is_forced or self._has_flex_memory()):
+            return None  # It stays in the journal, until a router has memory for it.
+        is_leaving = self._readiness.is_stopping if is_forced else self._readiness.is_withdrawn
+        can_claim = self._membership.is_journal_available and not is_leaving
+        return self._membership.session_id if can_claim else None

@@ -172,6 +172,7 @@ class NodeLink:
         "_kept_alive_at",
         "_last_handle",
         "_message_count",
+        "answered_handle",
         "gpus",
         "handle_call",
         "health",
@@ -217,6 +218,8 @@ class NodeLink:
         self.observer: WorkObserver | None = None
         self.handle_call: Callable[[NodeLink, Call | Reply], None] | None = None
         """Gets the messages of the calls in `protocol.home_calls`."""
+        self.answered_handle = 0
+        """The handle of the latest probe that the node has answered."""
         self.silent_tick_count = 0
         self.tick_at = 0.0
         """The time before which `handle_tick` has nothing to do, unless the link has receivers."""
@@ -396,6 +399,7 @@ class NodeLink:
             is_overdrawn |= state.used_slots > state.allowed_slots
             gpu.state, gpu.state_at = state, now
         if handle == self.health.probe_handle:
+            self.answered_handle = handle
             self._finish_probe(now)
         if is_overdrawn:
             # A home does not report that the work beyond its allowed slots has stopped.

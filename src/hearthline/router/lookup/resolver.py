@@ -30,6 +30,7 @@ from hearthline.router.billing.receipts import ReceiptSender
 from hearthline.router.failover.recovery import Recovery
 from hearthline.router.lookup.turns import TurnLookup
 from hearthline.router.metros.metros import RemoteMetros
+from hearthline.router.policy import get_policy
 from hearthline.router.requests import events
 from hearthline.router.requests.dependencies import Dependencies
 from hearthline.router.requests.driver import OwnedRequest
@@ -205,7 +206,7 @@ class Resolver:
             except RequestError:
                 if not self._readiness.is_stopping:
                     raise
-        elif request := self._requests.by_id.get(query.request_id):
+        elif request := await self._find_owned_request(query.request_id):
             answer = await self._query_owned_request(request, query, sink)
             # If this fails, the caller asks again by ID.
             with contextlib.suppress(StorageError):
@@ -298,8 +299,7 @@ class Resolver:
                             self._start_owner_query(query, found)
                         return Answer(info, None)
                     query = replace(query, operation=Operation.DESCRIBE)  # It waits for an owner.
-                # A takeover ignores the memory limit, which polls of a large batch would exceed.
-                if get_time() >= timeout_at and (found.record.node_id or self._has_flex_memory()):
+                if get_time() >= timeout_at:
                     self._start_owner_query(query, found)
             if get_time() >= timeout_at:
                 raise RequestError(failures.PENDING)
@@ -321,6 +321,11 @@ class Resolver:
         finally:
             self._polled_bytes -= size_bytes
 
+    async def _needs_reader(self, query: Query, current: VersionedRecord) -> bool:
+        """Return whether the request is known to be one that its owner cancels without a client."""
+        info = await self._read_polled_info(query, current)
+        return bool(info and get_policy(info, is_keyed=bool(info.idempotency_hash)).needs_reader)
+
     def _start_owner_query(self, query: Query, current: VersionedRecord) -> None:
         """Continue a short call until the owner has seen a client, or has lost the request.
 
@@ -334,8 +339,11 @@ class Resolver:
         async def query_owner() -> None:
             try:
                 with contextlib.suppress(RequestError, StorageError):
-                    description = Query(Operation.DESCRIBE, query.tenant, request_id)
-                    await self._query_own_metro(description, None)
+                    # A takeover ignores the memory limit, which a large backlog would exceed.
+                    may_take = record.node_id or self._has_flex_memory()
+                    if may_take or await self._needs_reader(query, current):
+                        description = Query(Operation.DESCRIBE, query.tenant, request_id)
+                        await self._query_own_metro(description, None)
             finally:
                 request_ids.remove(request_id)
 
@@ -376,9 +384,17 @@ class Resolver:
                         is_outage = error.failure.code == failures.JOURNAL_UNAVAILABLE.code
                         if not (is_outage and self._membership.is_session_certain):
                             raise
-            elif request := self._requests.by_id.get(query.request_id):
-                return await self._query_owned_request(request, query, sink)
+            else:
+                async with asyncio.timeout(timeout_s):
+                    request = await self._find_owned_request(query.request_id)
+                if request:
+                    return await self._query_owned_request(request, query, sink)
         return None
+
+    async def _find_owned_request(self, request_id: str) -> OwnedRequest | None:
+        """Wait for an adoption in progress, or the query's router would take the request again."""
+        await self._recovery.wait_for_adoption(request_id)
+        return self._requests.by_id.get(request_id)
 
     async def _wait_before_retry(self, timeout_at: float) -> None:
         runtime = self._runtime

@@ -150,6 +150,11 @@ class Attempt:
         return self._relayed_event_count > 0
 
     @property
+    def awaits_replay(self) -> bool:
+        """Whether inherited events may yet arrive. They precede the answer to any later probe."""
+        return self.may_have_been_streamed and self.node.answered_handle < self._handle
+
+    @property
     def output_bytes(self) -> int:
         return self._output_bytes
 

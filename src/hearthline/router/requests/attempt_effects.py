@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from hearthline.journal.clock import MAX_STEP_S
 from hearthline.journal.records import AttemptOutput
-from hearthline.protocol.messages import Adopt, Grant, Priority
+from hearthline.protocol.messages import UNCLAIMED_TIMEOUT_S, Adopt, Grant, Priority
 from hearthline.router.placement.reservations import HOLD_S
 from hearthline.router.requests import events
 from hearthline.router.requests.abandoned_outputs import select_abandoned_outputs
@@ -17,8 +17,10 @@ from hearthline.router.requests.readers import Readers
 from hearthline.router.requests.search_effects import SearchEffects
 from hearthline.router.requests.stalls import ProgressStatus
 
-_REPLAY_TIMEOUT_S = 5.0
-"""The limit on a call's wait for a replay. A node sends none for an attempt without output."""
+_REPLAY_TIMEOUT_S = UNCLAIMED_TIMEOUT_S + 2.0
+"""The limit on a call's wait for a replay. A node that has been silent since has no output left."""
+_UNCONFIRMED_PING_INTERVAL_S = 1.5
+"""A node asks for the adoption of a finished attempt whose link stays silent before `Confirm`."""
 
 
 class AttemptEffects:
@@ -147,7 +149,11 @@ class AttemptEffects:
 
     def check_progress(self, now: float) -> bool:
         """Report a stalled or slow attempt. Return whether one runs and is neither."""
-        if not (attempt := self.current) or attempt.ended_at < math.inf:
+        if not (attempt := self.current):
+            return False
+        if attempt.ended_at < math.inf:
+            if now > attempt.node.health.sampled_at + _UNCONFIRMED_PING_INTERVAL_S:
+                attempt.node.send_ping(now)
             return False
         has_tools = self.context.work.prompt.features.has_tools
         status = attempt.stall_detector.check_progress(len(attempt.events), now, has_tools)

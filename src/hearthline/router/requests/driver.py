@@ -35,7 +35,6 @@ from hearthline.router.requests.state import Phase, RequestState
 
 _REPLAY_POLL_INTERVAL_S = 0.02
 _MIN_RATE_SAMPLE_S = 1.0
-_MAX_DEFERRED_CONFIRM_BYTES = 64 << 10
 _RUNNING_TICK_INTERVAL_S = 1.0
 """The tick interval of an attempt whose first event is not overdue.
 
@@ -96,7 +95,7 @@ class OwnedRequest:
         self.handle_event(events.Submitted())
 
     def resume(self, current: VersionedRecord) -> None:
-        """Continue the request that `claim_request` has read as `current`."""
+        """Continue the request that `read_claimed_work` has read as `current`."""
         self._attempts.abandoned_outputs = current.abandoned_outputs
         self._journal.set_work_bytes(current.work_bytes)
         self.handle_event(events.Adopted())
@@ -113,7 +112,7 @@ class OwnedRequest:
         while (
             self.state.may_get_replay
             and self.context.work.conversation_state
-            and (not attempts.current or attempts.current.may_have_been_streamed)
+            and (not attempts.current or attempts.current.awaits_replay)
             and get_time() < attempts.replay_timeout_at
         ):
             await asyncio.sleep(_REPLAY_POLL_INTERVAL_S)
@@ -263,10 +262,7 @@ class OwnedRequest:
             return
         metrics.outcomes.counts[result] += 1
         if node := self._dependencies.fleet.nodes.get(outcome.node_id or ""):
-            # A node declines work while it keeps too much unconfirmed output.
-            is_small = journal.progress.output_bytes <= _MAX_DEFERRED_CONFIRM_BYTES
-            send = node.link.defer if is_small else node.link.send
-            send(Confirm(info.request_id, outcome.attempt))
+            node.link.send(Confirm(info.request_id, outcome.attempt))
 
     def _close_request(self, effect: events.Close, now: float) -> None:
         attempts = self._attempts
