@@ -1,23 +1,33 @@
 """A key runs once with a standby metro, and whatever a metro that is not its voter does."""
 
 import asyncio
+from unittest.mock import AsyncMock
 
 import pytest
 from msgspec.structs import replace
 
 from hearthline.archive.encoding import encode_object
 from hearthline.claims.homes import HOMES_PATH, HomeSet
+from hearthline.claims.rebuild import ClaimRebuild
 from hearthline.claims.records import hash_idempotency_key
+from hearthline.journal.archive_position import ArchiveNotReadyError
 from hearthline.protocol.messages import Grant
+from hearthline.protocol.request_ids import parse_metro
 from hearthline.registry.routing import Route
-from hearthline.router.claims.voting import KeyAddress
+from hearthline.router.claims.voting import KeyAddress, Voting
+from hearthline.store import keys
 from hearthline.testbed.fake_engine.config import MODEL
 from hearthline.testbed.scenario import Journal
-from tests.support.expected_failures import expect_failure
+from tests.support.expected_failures import check_setup, expect_failure
 from tests.support.journal_simulation import call_router
+from tests.support.simulation.forwarding import create_requests, submit_once
 from tests.support.simulation.keys import REQUESTS, Fleet, keep_requests_in
 from tests.support.sweep.fleet import ENTRY_ROUTER
 from tests.support.sweep.fleet import Fleet as HttpFleet
+
+
+def count_runs(fleet):
+    return len(fleet.cluster.collect_history(0, [], []).engine_runs)
 
 
 def test_standby_metro_knows_the_keys_of_the_lost_one():
@@ -78,8 +88,8 @@ def test_forged_list_of_voters_hides_no_claim(fields):
     fleet.run(run_steps)
 
 
-@expect_failure("K1600: a metro that was down never gets the copies of that time")
 def test_standby_metro_knows_the_keys_from_its_own_outage():
+    """K1600."""
     fleet = Fleet(2, listed_count=0)
 
     async def run_steps():
@@ -207,5 +217,147 @@ def test_key_of_a_stored_response_is_free_after_its_retention():
             response_ids.append(reply["id"])
             await asyncio.sleep(delay_s)
         assert response_ids[0] == response_ids[1] != response_ids[2]
+
+    fleet.run(run_steps)
+
+
+def test_copies_continue_after_a_restart_of_the_metro_that_owes_them():
+    fleet = Fleet(2, listed_count=0)
+
+    async def run_steps():
+        await fleet.send_all_to("east")
+        await fleet.kill("north")
+        await fleet.submit_new()
+        await asyncio.sleep(100)
+        await fleet.kill("east")
+        for metro in fleet.names:
+            fleet.cluster.routers[f"{metro}-router-0"].start()
+        await asyncio.sleep(30)
+        await fleet.kill("east")
+        await fleet.set_weights(lost_metros=("east",), east=0.0, north=1.0)
+        assert set(await fleet.submit(metro="north")) == {"request_expired"}
+
+    fleet.run(run_steps)
+
+
+def test_copy_does_not_prolong_a_key():
+    fleet = Fleet(2, listed_count=0, journal=Journal(retention_s=60))
+
+    async def run_steps():
+        await fleet.send_all_to("east")
+        await fleet.kill("north")
+        first_ids = await fleet.submit_new(REQUESTS[:2])
+        await asyncio.sleep(40)
+        fleet.cluster.routers["north-router-0"].start()
+        await asyncio.sleep(35)
+        await fleet.kill("east")
+        await fleet.set_weights(lost_metros=("east",), east=0.0, north=1.0)
+        assert await fleet.submit_new(REQUESTS[:2], "north") != first_ids
+
+    fleet.run(run_steps)
+
+
+async def kill_router_at_creation(fleet, metro, request):
+    """Submit `request` to `metro`, whose router dies as the record commits, before any vote."""
+    router, observers = (
+        fleet.cluster.routers[f"{metro}-router-0"],
+        fleet.cluster.journals[metro].observers,
+    )
+
+    def kill_router(sender, transaction, result):
+        if any(key.startswith(keys.WORK) for key, _ in transaction.puts):
+            fleet.cluster.scheduler.main_process.call_soon(sender.kill)
+
+    keep_requests_in(fleet, metro)
+    observers.append(kill_router)
+    check_setup(await fleet.submit([request], metro) == [None], "no reply")
+    observers.remove(kill_router)
+    return router
+
+
+def test_adopter_does_not_run_a_request_that_has_lost_its_key():
+    """K2190."""
+    fleet = Fleet(3)
+
+    async def run_steps():
+        router = await kill_router_at_creation(fleet, "east", REQUESTS[0])
+        keep_requests_in(fleet, "north")
+        request_ids = await fleet.submit_new(REQUESTS[:1], "north")
+        await asyncio.sleep(12)
+        run_count = count_runs(fleet)
+        router.start()
+        await asyncio.sleep(20)
+        assert (count_runs(fleet), fleet.count_completions()) == (run_count, 1)
+        assert await fleet.submit(REQUESTS[:1]) == request_ids
+
+    fleet.run(run_steps)
+
+
+def test_adopter_wins_a_free_key_so_that_a_retry_elsewhere_attaches():
+    fleet = Fleet(3)
+
+    async def run_steps():
+        (await kill_router_at_creation(fleet, "east", REQUESTS[0])).start()
+        await asyncio.sleep(20)
+        keep_requests_in(fleet, "north")
+        (request_id,) = await fleet.submit_new(REQUESTS[:1], "north")
+        assert (parse_metro(request_id), fleet.count_completions()) == ("east", 1)
+
+    fleet.run(run_steps)
+
+
+@pytest.mark.parametrize("down_metros", [("north",), ("north", "west")])
+def test_adopter_completes_an_acknowledged_request_although_voters_are_down(down_metros):
+    fleet, (request,) = Fleet(3), create_requests(1, output_tokens=900)
+
+    async def run_steps():
+        keep_requests_in(fleet, "east")
+        record = await submit_once(
+            fleet.cluster, request, "east-router-0", idempotency_key="key", is_background=True
+        )
+        check_setup(record.request_id, "an acknowledgement")
+        for metro in (*down_metros, "east"):
+            await fleet.kill(metro)
+        await asyncio.sleep(12)
+        fleet.cluster.routers["east-router-0"].start()
+        await asyncio.sleep(60)
+        assert fleet.count_completions() == 1
+
+    fleet.run(run_steps)
+
+
+def test_key_whose_winner_is_unknown_gets_a_final_error(monkeypatch):
+    """K830. Two adopters get no vote, and the third voter has lost its journal."""
+    fleet = Fleet(3)
+
+    async def run_steps():
+        backup = fleet.take_backup("west")
+        routers = [await kill_router_at_creation(fleet, m, REQUESTS[0]) for m in ("east", "north")]
+        with monkeypatch.context() as patch:
+            patch.setattr(Voting, "repeat_election", AsyncMock(return_value=None))
+            for router in routers:
+                router.start()
+            await fleet.restore("west", backup)
+            await asyncio.sleep(20)
+        assert fleet.count_completions() == 2
+        assert await fleet.submit(REQUESTS[:1]) == ["request_lost"]
+
+    fleet.run(run_steps)
+
+
+def test_metro_without_a_table_of_claims_starts_no_generation(monkeypatch):
+    """K2191."""
+    fleet = Fleet(3)
+
+    async def wait_for_archive(*_):
+        raise ArchiveNotReadyError("the journal has not caught up with its archive")
+
+    async def run_steps():
+        monkeypatch.setattr(ClaimRebuild, "run", wait_for_archive)
+        await fleet.restore("east", fleet.take_backup("east"))
+        fleet.cluster.journals["east"].reply_delay_s_by_host["east-router-0"] = 0.2
+        keep_requests_in(fleet, "east")
+        assert set(await fleet.submit(REQUESTS[:4])) == {"journal_unavailable"}
+        assert count_runs(fleet) == 0
 
     fleet.run(run_steps)

@@ -97,6 +97,20 @@ class Election(NamedTuple):
             return Repair(tied[-1], (*replaced_ids, tied[0].request_id))
         return Repair(candidates[0] if candidates else None, replaced_ids)
 
+    def is_undecidable(
+        self, votes: Mapping[str, Vote], statuses: Mapping[Claim, KeyStatus | None]
+    ) -> bool:
+        """Return whether `votes`, which have decided nothing, stay so until a request expires.
+
+        Each then names a request that has ended, and that may have been acknowledged.
+        """
+        claims = list({vote.claim: None for vote in votes.values() if vote.claim})
+        return (
+            self._has_all_metros(votes)
+            and all(v.claim and statuses.get(v.claim) is KeyStatus.UNKNOWN for v in votes.values())
+            and not self._list_tied_claims(votes, claims)
+        )
+
     def _list_tied_claims(self, votes: Mapping[str, Vote], claims: Sequence[Claim]) -> list[Claim]:
         """Return three of `claims`, if each has one of the key's three reliable votes."""
         (voters, quorum), *other_ballots = self.ballots

@@ -256,6 +256,18 @@ class ClaimTable:
             if slot.is_write_decisive(write, result):
                 return slot.build_vote(claim)
 
+    async def store_copy(self, key_hash: bytes, claim: Claim, age_s: float) -> None:
+        """Store the claim of a winning request, unless the key has one within its retention."""
+        while True:
+            slot = await self.read_slot(key_hash)
+            if slot.claim == claim or not (
+                slot.claim is None or slot.build_vote(slot.claim).is_past_retention
+            ):
+                return
+            write = Transaction(slot.conditions, [slot.build_put(claim, age_s)])
+            if (await self._store.transact(write)).is_applied:
+                return
+
     def _apply_state(self, result: Result) -> TableState | None:
         if (entry := result.find_entry(keys.CLAIM_STATE)) != self._state_entry:
             self._state_entry = entry

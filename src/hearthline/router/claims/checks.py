@@ -78,7 +78,7 @@ class KeyChecks:
             async with asyncio.timeout(self._compute_remaining_s(checks[0], CHECK_TIMEOUT_S)):
                 free_hashes = await self._table.select_probably_free(key_hashes)
         for check, slot in zip(checks, slots, strict=True):
-            if check.key_hash not in free_hashes:
+            if not slot or check.key_hash not in free_hashes:  # Without one, the commit may fail.
                 check.handle_result(False, None)
             elif check.arrival.done() and check.arrival.result() is None:
                 check.handle_result(True, slot)

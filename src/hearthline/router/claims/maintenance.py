@@ -134,7 +134,9 @@ class ClaimMaintenance:
         view = await read_journal_view(self._store)
         if not state:
             cluster_id = result.cluster_id if is_first_journal and not is_corrupt else 0
-            updated = TableState(homes, cluster_id)
+            # No claim is written without a state, so any that exists precedes `homes`.
+            expiry_s = await self._sweeper.find_latest_expiry() if cluster_id else None
+            updated = TableState(homes, cluster_id, settled_journal_s=expiry_s)
         elif state.cluster_id != result.cluster_id:
             await self._rebuild_claims(result, view)
             time_s = decode_journal_time(await self._table.read_state())
@@ -147,14 +149,16 @@ class ClaimMaintenance:
                 has_run_margin=True,
                 settled_version=state.get_settled_version(time_s),
             )
-        elif state.settled_journal_s is None:
-            # A later restore may return claims that a recovered journal lacks.
-            expiry_s = max(await self._sweeper.find_latest_expiry(), state.reliable_journal_s)
-            updated = replace(state, homes=homes, settled_journal_s=expiry_s)
         else:
             updated = replace(await self._remove_run_margin(state, time_s), homes=homes)
         if updated != state:
-            await self._write_state(updated, result)
+            result = await self._write_state(updated, result)
+            state = self._table.state
+        if state and state.settled_journal_s is None and state.cluster_id == result.cluster_id:
+            # This must not wait for the next pass, because every claim until then counts as old.
+            # A later restore may return claims that a recovered journal lacks.
+            expiry_s = max(await self._sweeper.find_latest_expiry(), state.reliable_journal_s)
+            await self._write_state(replace(state, settled_journal_s=expiry_s), result)
         await self._homes_copy.save_homes(homes)
 
     async def _remove_run_margin(self, state: TableState, time_s: float) -> TableState:
@@ -209,11 +213,12 @@ class ClaimMaintenance:
         self._next_settlement_at = self._runtime.get_time() + delay_s
         return stored if is_usable else None
 
-    async def _write_state(self, state: TableState, read: Result) -> None:
+    async def _write_state(self, state: TableState, read: Result) -> Result:
+        """Replace the state that `read` has, and return a new read."""
         condition = keys.CLAIM_STATE, read.get_revision(keys.CLAIM_STATE)
         puts = [(keys.CLAIM_STATE, encode_value(state))]
         await self._store.transact(Transaction([condition], puts, is_quota_exempt=True))
-        await self._table.read_state()
+        return await self._table.read_state()
 
     async def _rebuild_claims(self, read: Result, view: JournalView) -> None:
         """Restore the claims of a recovered journal.

@@ -13,6 +13,7 @@ import msgspec
 from hearthline.claims.election import Election
 from hearthline.claims.records import Claim, Vote
 from hearthline.claims.table import ClaimSlot, ClaimTable, UnreadableClaimError
+from hearthline.journal.outcomes import LOST
 from hearthline.journal.records import KeyStatus, Outcome
 from hearthline.protocol.errors import RequestError
 from hearthline.protocol.request_ids import parse_metro
@@ -41,6 +42,11 @@ _HEDGE_MARGIN = 2
 _LINK_CHECK_INTERVAL_S = 1.0
 _TIE_RETRY_DELAY_S = 0.05
 _TIE_TIMEOUT_S = 0.5
+_UNDECIDABLE_KEY = msgspec.structs.replace(
+    LOST,
+    message="Failures have lost which request holds this Idempotency-Key. Fetch the request by "
+    "its ID, or use a new key.",
+)
 
 
 @dataclass(frozen=True, slots=True)
@@ -78,7 +84,7 @@ _R = TypeVar("_R")
 
 
 class Voting:
-    """Runs the elections of this router's submissions. A `RequestError` is always a 503."""
+    """Runs this router's elections. A `RequestError` is a 503, or `_UNDECIDABLE_KEY`."""
 
     def __init__(
         self,
@@ -177,6 +183,19 @@ class Voting:
         ] += 1
         return result, has_conflict
 
+    async def repeat_election(self, key: KeyAddress, request_id: str) -> Claim | None:
+        """Propose the claim of `request_id` if this metro still has it, and return any winner.
+
+        It makes no repair, which could name an expired request while a voter of the next is down.
+        """
+        slot = await self._table.read_slot(key.key_hash)
+        claim = slot.claim if slot.claim and slot.claim.request_id == request_id else None
+        election, version = self._plan_election(key, slot)
+        votes = {self._metro: slot.build_vote(slot.claim)}
+        proposal = _Proposal(key.key_hash, claim, (), version)
+        result = await self._collect_votes(election, proposal, votes)
+        return result.claim if result else None
+
     async def resolve_key(
         self,
         key: KeyAddress,
@@ -260,9 +279,16 @@ class Voting:
         repair = election.plan_repair(votes, statuses)
         replaced_ids = tuple(dict.fromkeys((*proposal.replaced_ids, *repair.replaced_ids)))
         successor = _Proposal(proposal.key_hash, repair.claim, replaced_ids, proposal.homes_version)
-        if successor != proposal and (result := await self._collect_votes(election, successor, {})):
+        latest_votes = votes if successor == proposal else {}
+        if successor != proposal and (
+            result := await self._collect_votes(election, successor, latest_votes)
+        ):
             return result
-        return Vote(repair.claim, is_reliable=True) if repair.has_won else None
+        if repair.has_won:
+            return Vote(repair.claim, is_reliable=True)
+        if election.is_undecidable(latest_votes, statuses):
+            raise RequestError(_UNDECIDABLE_KEY)
+        return None
 
     async def _fetch_status(self, claim: Claim) -> _RequestStatus:
         """Ask the metro of `claim` whether its request has ended.

@@ -94,11 +94,11 @@ class OwnedRequest:
         """Start a new request."""
         self.handle_event(events.Submitted())
 
-    def resume(self, current: VersionedRecord) -> None:
+    def resume(self, current: VersionedRecord, *, has_election: bool) -> None:
         """Continue the request that `read_claimed_work` has read as `current`."""
         self._attempts.abandoned_outputs = current.abandoned_outputs
         self._journal.set_work_bytes(current.work_bytes)
-        self.handle_event(events.Adopted())
+        self.handle_event(events.Adopted(has_election))
 
     def register_client(self) -> None:
         """Note a query by ID or key. Raises `OwnershipLostError` if it has to be asked again."""

@@ -51,6 +51,9 @@ class Submitted(_Value, frozen=True):
 class Adopted(_Value, frozen=True):
     """The router has claimed the record of another session."""
 
+    has_election: bool = False
+    """Whether an `ElectionRepeated` will follow."""
+
 
 class Offered(_Value, frozen=True):
     """The search has found a node that holds a slot."""
@@ -204,6 +207,13 @@ class KeyDecided(_Value, frozen=True):
     has_won: bool
 
 
+class ElectionRepeated(_Value, frozen=True):
+    """An adopter has asked the voters of the request's idempotency key."""
+
+    has_won: bool | None
+    """None if they have decided nothing. An earlier owner may still have acknowledged it."""
+
+
 class ClientLeft(_Value, frozen=True):
     """The submitter has left without learning the ID."""
 
@@ -242,6 +252,7 @@ RequestEvent: TypeAlias = (
     | ClientLeft
     | Released
     | KeyDecided
+    | ElectionRepeated
     | Tick
 )
 

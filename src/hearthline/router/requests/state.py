@@ -102,6 +102,7 @@ class RequestState:
         "early_result",
         "expires_at_journal_s",
         "failure",
+        "has_election",
         "held_offer",
         "is_adopted",
         "is_answered",
@@ -146,6 +147,8 @@ class RequestState:
         self.needs_confirmation = needs_confirmation
         self.is_grant_held = is_grant_held
         """Whether the first grant waits until the request has won its idempotency key."""
+        self.has_election = False
+        """Whether an adopter awaits `ElectionRepeated`, before which it starts no attempt."""
         self.may_grant_early: bool | None = None
         """Whether the grant may precede the commit. None until `KeyChecked`, except in a retry."""
         self.held_offer: events.Offered | None = None
@@ -234,6 +237,7 @@ def _resume_request(state: RequestState, event: events.Adopted, now: float) -> E
         return _finalize_request(state, failures.NEVER_ACKNOWLEDGED)
     state.reader_seen_at, state.retries = now, RetryHistory(state.record)
     state.needs_confirmation = state.policy.is_keyed  # A client that has its ID shows that it won.
+    state.has_election = event.has_election
     if state.record.node_id is None:
         is_unread = state.needs_reader and not state.policy.is_id_disclosed
         if state.policy.is_flex and is_unread and state.record.attempt == 1:
@@ -462,6 +466,17 @@ def _apply_key_decision(state: RequestState, decision: events.KeyDecided, now: f
     return _confirm_request(state, decision, now) if state.phase is Phase.CONFIRMING else ()
 
 
+def _apply_repeated_election(
+    state: RequestState, election: events.ElectionRepeated, now: float
+) -> Effects:
+    """Fail an adopted request that has lost its key, since no client can have its ID."""
+    state.has_election = False
+    if election.has_won is False and state.needs_confirmation:
+        return state.handle_event(events.Failed(failures.NEVER_ACKNOWLEDGED), now)
+    state.needs_confirmation &= not election.has_won
+    return _wait_for_node(state, now) if state.phase is Phase.WAITING else ()
+
+
 def _run_attempt(state: RequestState, now: float) -> Effects:
     if not state.record.node_id:
         state.is_grant_held = False
@@ -557,6 +572,8 @@ def _finish_stop(state: RequestState, stop: events.AttemptStopped, now: float) -
 
 def _wait_for_node(state: RequestState, now: float) -> Effects:
     state.phase, state.search_timeout_at = Phase.WAITING, math.inf
+    if state.has_election:
+        return ()
     return [*_restart_refusal_timeout(state, None, now), events.StartSearch()]
 
 
@@ -708,6 +725,7 @@ _ANY_PHASE: _Row = {
     events.ClientSeen: _record_client,
     events.ClientLeft: _handle_departure,
     events.KeyDecided: _apply_key_decision,
+    events.ElectionRepeated: _apply_repeated_election,
     events.FirstTokenOverdue: _decide_hedge,
     events.OwnershipLost: _release_ownership,
     events.EffectFailed: _handle_failed_effect,

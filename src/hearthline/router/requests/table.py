@@ -2,6 +2,7 @@
 
 import functools
 import math
+from collections.abc import Callable
 
 from hearthline.journal.records import LARGE_WORK_BYTES, Record, RequestInfo, Work
 from hearthline.journal.requests import VersionedRecord
@@ -28,6 +29,8 @@ class RequestTable:
     def __init__(self, metro: str, dependencies: Dependencies) -> None:
         self.by_id: dict[str, OwnedRequest] = {}
         """The requests by ID. Each `OwnedRequest` adds and removes itself."""
+        self.repeat_election: Callable[[OwnedRequest], bool] = lambda _: False
+        """Takes each adopted request, and returns whether that will get `ElectionRepeated`."""
         self._metro = metro
         self._dependencies = dependencies
 
@@ -164,7 +167,8 @@ class RequestTable:
         )
         expires_at_journal_s = self._compute_expiry(info, policy)
         state = RequestState(current.record, current.revision, expires_at_journal_s, policy)
-        OwnedRequest(dependencies, self.by_id, work, state, permit).resume(current)
+        request = OwnedRequest(dependencies, self.by_id, work, state, permit)
+        request.resume(current, has_election=self.repeat_election(request))
 
     def release_all_requests(self) -> None:
         """Give up the ownership of every request. Call this when the session has ended."""

@@ -5,8 +5,10 @@ from collections.abc import Callable
 from hearthline.claims.table import ClaimTable
 from hearthline.router.billing.metering import Metering
 from hearthline.router.billing.removed_metros import RemovedMetros
+from hearthline.router.claims.adoptions import AdoptionElections
 from hearthline.router.claims.arrivals import KeyArrivals
 from hearthline.router.claims.checks import KeyChecks
+from hearthline.router.claims.copies import ClaimCopies
 from hearthline.router.claims.maintenance import ClaimMaintenance
 from hearthline.router.claims.voting import Voting
 from hearthline.router.forwarding.forwarder import Forwarder
@@ -95,6 +97,11 @@ class Ingress:
             lambda: membership.journal_state if membership.is_session_certain else None,
         )
         self._voting = Voting(metro, dependencies, self.claims, peers, metros)
+        elections = AdoptionElections(runtime, self.claims, self._voting)
+        requests.repeat_election = elections.start_election
+        self._claim_copies = ClaimCopies(
+            metro, storage.store, storage.objects, self.claims, peers, metros
+        )
         self._claim_maintenance = ClaimMaintenance(
             metro,
             runtime,
@@ -153,6 +160,7 @@ class Ingress:
         return [
             self._claim_maintenance.follow_homes(self._jobs),
             self._claim_maintenance.sweep_claims(self._jobs),
+            self._claim_copies.run(self._jobs),
             self._voting.keep_links_open(),
             self._running_costs.repeat_reservations(),
             self.metros.run(),
