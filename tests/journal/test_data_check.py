@@ -23,7 +23,7 @@ def create_check(monkeypatch):
             name: ord(each) for name, each in zip("abcde", databases, strict=False) if each != "-"
         }
 
-        async def fetch_digest(_, name, revision):
+        async def fetch_digest(_, name, revision, is_of_file=False):
             if name not in hashes:
                 raise StoreUnavailableError(f"{name} has no leader")
             return Digest(1, 7, hashes[name])

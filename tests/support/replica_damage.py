@@ -106,7 +106,7 @@ async def start_lagging_group(tmp_path):
                 group.kill("c")
             group.send_signal("c", stop_signal)
 
-        group = stack.enter_context(contextlib.closing(ReplicaGroup(tmp_path, 3)))
+        group = stack.enter_context(contextlib.closing(ReplicaGroup(tmp_path, 3, has_tls=True)))
         group.commands["a"] = NO_PERIODIC_CHECKS_COMMAND
         group.wrap_etcd("a", 'set -- "$@" --snapshot-count=50')
         await group.bootstrap()

@@ -1,4 +1,4 @@
-"""Compares the replicas' data, by etcd's hash of all keys and values up to one revision."""
+"""Compares the replicas' data, by a hash of all keys and values up to one revision."""
 
 import asyncio
 from collections.abc import Awaitable, Callable, Sequence
@@ -6,6 +6,8 @@ from typing import TypeVar
 
 import msgspec
 
+from hearthline.replica.config import SupervisorConfig
+from hearthline.replica.database_scan import hash_member_file
 from hearthline.replica.group import REQUEST_TIMEOUT_S, Group
 from hearthline.store.etcd.codec import Header
 from hearthline.store.etcd.endpoint import Endpoint
@@ -68,6 +70,14 @@ async def fetch_digest(group: Group, name: str, revision: int) -> Digest:
         return Digest(header.cluster_id, header.revision)
     result = await _fetch_hash(group, endpoint, revision, header.revision)
     return Digest(header.cluster_id, header.revision, result.hash, result.compact_revision)
+
+
+async def fetch_file_digest(config: SupervisorConfig, group: Group, revision: int) -> Digest:
+    """Act as `fetch_digest` for this replica, with a hash of its file instead of etcd's own."""
+    endpoint = group.get_endpoint(config.name)
+    header = await commit_barrier(endpoint, group.get_write_timeout_s())
+    file_hash, compact_revision = await hash_member_file(config, endpoint, revision)
+    return Digest(header.cluster_id, header.revision, file_hash, compact_revision)
 
 
 async def wait_while_responsive(call: Awaitable[_T], is_responsive: _Probe, subject: str) -> _T:

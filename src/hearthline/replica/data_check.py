@@ -1,8 +1,10 @@
 """Compares this replica's database with the others'. etcd itself never verifies a stored value.
 
-A member applies no write while it hashes its data, so the members are asked one after another.
+The supervisors hash the files. Only if those differ does etcd's own hash decide. A member applies
+no write while it computes that, so the members are then asked one after another.
 """
 
+import asyncio
 import contextlib
 import enum
 import logging
@@ -14,7 +16,12 @@ import msgspec
 from hearthline.config import ConfigError
 from hearthline.replica import database_scan, membership
 from hearthline.replica.config import SupervisorConfig
-from hearthline.replica.consistency import Digest, fetch_digest, wait_while_responsive
+from hearthline.replica.consistency import (
+    Digest,
+    fetch_digest,
+    fetch_file_digest,
+    wait_while_responsive,
+)
 from hearthline.replica.group import Group
 from hearthline.replica.rules import count_majority
 from hearthline.replica.state import PeerReport
@@ -22,6 +29,7 @@ from hearthline.store.etcd.maintenance import fetch_status
 from hearthline.store.interface import StoreFullError, StoreUnavailableError
 
 _logger = logging.getLogger(__name__)
+_MAX_FILE_ATTEMPT_COUNT = 3
 _MAX_ATTEMPT_COUNT = 2
 """A compaction can overtake a comparison."""
 
@@ -75,11 +83,11 @@ class DataCheck:
         verdict = await self._compare_with_others()
         return await self._compare_with_others() if verdict is Verdict.DAMAGED else verdict
 
-    async def check_source(self, source_name: str, other_names: Iterable[str]) -> None:
+    async def check_source(self, source_name: str, other_names: Iterable[str]) -> bool:
         """Raise `StoreUnavailableError` unless the data of `source_name` may be copied.
 
         That needs equal data on a majority, if any of the replicas `other_names` serves. Whoever
-        receives the copy also scans it.
+        receives the copy also scans it. Return whether the data were compared.
         """
         results, candidate_names = {}, set(other_names) - {source_name}
         if serving_names := await self._group.probe_members(candidate_names):
@@ -87,12 +95,13 @@ class DataCheck:
             for name in (*serving_names, *candidate_names.difference(serving_names)):
                 results[name] = await self._compare_pair_with_retry(source_name, name)
                 if 1 + sum(map(bool, results.values())) >= majority:
-                    return
+                    return True
         if differing_names := [name for name in results if results[name] is False]:
             names = ", ".join(differing_names)
             raise StoreUnavailableError(f"the data of {source_name} and of {names} differ")
         if results:
             raise StoreUnavailableError(f"cannot compare the data of {source_name} with another's")
+        return False
 
     async def is_majority_behind(self, cluster_id: int, revision: int) -> bool:
         """Return whether a majority is below `revision` after a commit, given that this one is."""
@@ -174,6 +183,8 @@ class DataCheck:
 
     async def _compare_pair(self, first_name: str, second_name: str) -> bool | None:
         """Return whether the two replicas have the same data, or None if that is unknown."""
+        if await self._has_equal_files(first_name, second_name):
+            return True
         try:
             revision = (await self._fetch_digest(first_name, 0)).revision
             second = await self._fetch_digest(second_name, revision)
@@ -189,8 +200,35 @@ class DataCheck:
             return None
         return first.hash == second.hash
 
-    async def _fetch_digest(self, name: str, revision: int) -> Digest:
-        if not ((report := self._get_reports().get(name)) and report.is_private):
+    async def _has_equal_files(self, first_name: str, second_name: str) -> bool:
+        """Compare the files' hashes, which delays no commit. False proves no difference."""
+        names = first_name, second_name
+        for _ in range(_MAX_FILE_ATTEMPT_COUNT):
+            if not all(map(self._can_hash_file, names)):
+                break
+            with contextlib.suppress(ConfigError, StoreUnavailableError):
+                revision = (await self._fetch_digest(first_name, 0)).revision
+                first, second = await asyncio.gather(
+                    *(self._fetch_digest(name, revision, is_of_file=True) for name in names)
+                )
+                if first.compact_revision == second.compact_revision <= revision:
+                    last_revision = (await self._fetch_digest(first_name, 0)).revision
+                    is_equal = (first.cluster_id, first.hash) == (second.cluster_id, second.hash)
+                    return is_equal and revision <= second.revision <= last_revision
+        return False
+
+    def _can_hash_file(self, name: str) -> bool:
+        if not (report := self._get_reports().get(name)):
+            return name == self._config.name
+        return report.has_file_digest and (report.is_voter or report.is_private)
+
+    async def _fetch_digest(self, name: str, revision: int, *, is_of_file: bool = False) -> Digest:
+        report = self._get_reports().get(name)
+        if report and report.is_isolated:
+            raise StoreUnavailableError(f"{name} has yet to admit its peers")
+        if is_of_file and name == self._config.name:
+            return await fetch_file_digest(self._config, self._group, revision)
+        if not (is_of_file or (report and report.is_private)):
             endpoint = self._group.get_endpoint(name)
             if not ((status := await fetch_status(endpoint)) and status.leader):
                 raise StoreUnavailableError(f"{name} has no leader")
@@ -199,6 +237,7 @@ class DataCheck:
         async def is_reporting() -> bool:
             return name in self._get_reports()
 
-        call = self._group.send_command(self._config.get_replica(name), "digest", b"%d" % revision)
+        path = "file-digest" if is_of_file else "digest"
+        call = self._group.send_command(self._config.get_replica(name), path, b"%d" % revision)
         response = await wait_while_responsive(call, is_reporting, f"the supervisor of {name}")
         return msgspec.json.decode(response, type=Digest)

@@ -16,8 +16,10 @@ The file is a bbolt B+ tree, version 2. Its bucket `key` maps each revision to a
 import os
 import re
 import struct
+import zlib
 from collections.abc import Iterator
 from dataclasses import dataclass, field
+from pathlib import Path
 from typing import BinaryIO
 
 from hearthline.replica.varint import VARINT_PATTERN, decode_varint, encode_varint
@@ -81,6 +83,28 @@ def find_damage(file: BinaryIO, meta_page: bytes = b"") -> Damage:
     except (_StructureError, struct.error, KeyError, OSError) as error:
         damage.structure_error = f"its structure is damaged: {error}"
     return damage
+
+
+def compute_hash(path: Path, meta_page: bytes, revision: int) -> tuple[int, int] | None:
+    """Return a CRC-32 of all entries up to `revision`, and the compacted revision. Blocks.
+
+    Return None during a compaction, and raise `ValueError` for a damaged structure. A leaf's keys
+    and values have no gaps, so the result does not depend on how they are divided into pages.
+    """
+    end_key, checksum = _REVISION.pack(revision + 1, 0)[:8], 0
+    try:
+        with path.open("rb") as file:
+            tree = _Tree(file.fileno(), meta_page)
+            buckets = dict(tree.list_items(tree.read_page(tree.root_id)))
+            metadata = dict(tree.list_bucket(buckets[b"meta"]))
+            compacted = metadata.get(b"scheduledCompactRev", b"")
+            if compacted != metadata.get(b"finishedCompactRev", b""):
+                return None
+            for data in tree.list_leaf_data(buckets[b"key"], end_key):
+                checksum = zlib.crc32(data, checksum)
+    except (_StructureError, struct.error, KeyError) as error:
+        raise ValueError(f"its structure is damaged: {error}") from error
+    return checksum, int.from_bytes(compacted[:8])
 
 
 def find_value(file: BinaryIO, key: bytes) -> bytes | None:
@@ -174,11 +198,25 @@ class _Tree:
         return page
 
     def list_bucket(self, bucket: bytes) -> Iterator[tuple[bytes, bytes]]:
-        """Yield a bucket's keys and values. A small bucket has its page in its own value."""
+        """Yield a bucket's keys and values."""
+        return self.list_items(self._read_root_page(bucket))
+
+    def list_leaf_data(self, bucket: bytes, end_key: bytes) -> Iterator[bytes]:
+        """Yield the keys and values before `end_key`, concatenated for each leaf."""
+        for page, _ in self._list_leaves(self._read_root_page(bucket), b"", depth=0):
+            element_count = _PAGE_HEADER.unpack_from(page)[2]
+            for index in reversed(range(element_count)):
+                offset = _PAGE_HEADER.size + index * _LEAF_ELEMENT.size
+                position, key_bytes, value_bytes = _LEAF_ELEMENT.unpack_from(page, offset)
+                if page[offset + position : offset + position + key_bytes] < end_key:
+                    start = _PAGE_HEADER.size + element_count * _LEAF_ELEMENT.size
+                    yield page[start : offset + position + key_bytes + value_bytes]
+                    break
+
+    def _read_root_page(self, bucket: bytes) -> bytes:
+        """A small bucket has its page in its own value."""
         (root_id,) = _BUCKET_HEADER.unpack_from(bucket)
-        return self.list_items(
-            self.read_page(root_id) if root_id else bucket[_BUCKET_HEADER.size :]
-        )
+        return self.read_page(root_id) if root_id else bucket[_BUCKET_HEADER.size :]
 
     def list_items(self, root_page: bytes) -> Iterator[tuple[bytes, bytes]]:
         previous_key = b""

@@ -1,15 +1,17 @@
 """Scans the database of a stopped or a running etcd, and repairs damage that has no intact copy."""
 
 import asyncio
+import contextlib
 import logging
 import shutil
 import tempfile
+from collections.abc import AsyncIterator
 from pathlib import Path
 
 from hearthline.config import ConfigError
 from hearthline.replica import isolation, snapshots
 from hearthline.replica.config import SupervisorConfig
-from hearthline.replica.database_file import Damage, find_damage
+from hearthline.replica.database_file import Damage, compute_hash, find_damage
 from hearthline.replica.disk import ReplicaDisk
 from hearthline.replica.etcd_process import Overrides
 from hearthline.replica.group import Group
@@ -26,6 +28,8 @@ DAMAGE_REASON = "its database is damaged"
 _logger = logging.getLogger(__name__)
 _TIMEOUT_S = maintenance.REWRITE_TIMEOUT_S
 _SNAPSHOT_TIMEOUT_S = 30.0
+_COMPACTION_POLL_INTERVAL_S = 0.5
+_MAX_COMPACTION_POLL_COUNT = 30
 _MAX_REPAIR_COUNT = 3
 """A scan ends at damage to the structure, so the next one can find more."""
 _RESTORE_QUOTA_FACTOR = 3
@@ -39,26 +43,63 @@ async def scan_file(path: Path) -> Damage:
     return damage
 
 
+async def find_intact_inode(path: Path) -> int | None:
+    """Scan `path` while etcd loads it, and return its inode if it is intact.
+
+    None proves no damage, because etcd can have reused a page during the scan.
+    """
+    try:
+        inode = path.stat().st_ino
+        return None if await asyncio.to_thread(_read_damage, path) else inode
+    except OSError:
+        return None
+
+
 async def scan_member(config: SupervisorConfig, endpoint: Endpoint) -> Damage:
     """Scan the database of this replica's running etcd, or raise `StoreUnavailableError`.
 
-    A blocked snapshot call keeps a read transaction open, so etcd reuses none of its pages and the
-    file is scanned in place. That call can end unnoticed, so only a copy proves damage.
+    The file is scanned in place, but only a copy proves damage.
     """
     disk = ReplicaDisk(config.data_directory)
     try:
-        async with endpoint.hold_stream(Method.SNAPSHOT.path, _SNAPSHOT_TIMEOUT_S) as message:
-            meta_page = parse_response(endpoint.url, Method.SNAPSHOT, message).content
+        async with _hold_meta_page(endpoint) as meta_page:
             if not (damage := await asyncio.to_thread(_read_damage, disk.database_path, meta_page)):
                 return damage
         disk.scratch_directory.mkdir(mode=0o700, exist_ok=True)
         if shutil.disk_usage(disk.scratch_directory).free < 2 * disk.database_path.stat().st_size:
             raise StoreUnavailableError("a copy of the database could fill the disk")
         with tempfile.TemporaryDirectory(dir=disk.scratch_directory) as directory:
-            await snapshots.save_snapshot(config, endpoint.url, path := Path(directory, "db"))
+            path = Path(directory, "db")
+            await snapshots.save_snapshot(config, endpoint.url, path, disk.private_tls_directory)
             return await scan_file(path)
     except (ConfigError, OSError) as error:
         raise StoreUnavailableError(f"cannot read the database: {error}") from error
+
+
+async def hash_member_file(
+    config: SupervisorConfig, endpoint: Endpoint, revision: int
+) -> tuple[int, int]:
+    """Return `compute_hash` of this replica's running etcd, or raise `StoreUnavailableError`."""
+    path = ReplicaDisk(config.data_directory).database_path
+    for _ in range(_MAX_COMPACTION_POLL_COUNT):
+        async with _hold_meta_page(endpoint) as meta_page:
+            try:
+                if result := await asyncio.to_thread(compute_hash, path, meta_page, revision):
+                    return result
+            except (OSError, ValueError) as error:
+                raise StoreUnavailableError(f"cannot hash the database: {error}") from error
+        await asyncio.sleep(_COMPACTION_POLL_INTERVAL_S)
+    raise StoreUnavailableError("cannot hash the database during a compaction")
+
+
+@contextlib.asynccontextmanager
+async def _hold_meta_page(endpoint: Endpoint) -> AsyncIterator[bytes]:
+    """Yield the root of the member's current data, whose pages etcd does not reuse meanwhile.
+
+    A blocked snapshot call keeps a read transaction open. That call can end unnoticed.
+    """
+    async with endpoint.hold_stream(Method.SNAPSHOT.path, _SNAPSHOT_TIMEOUT_S) as message:
+        yield parse_response(endpoint.url, Method.SNAPSHOT, message).content
 
 
 def _read_damage(path: Path, meta_page: bytes = b"") -> Damage:

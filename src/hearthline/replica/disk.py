@@ -7,6 +7,7 @@ archived/   each earlier `etcd/` that may hold commits which the group lacks, fo
 restore/    the input and output of an unfinished restore
 scratch/    a temporary etcd's data, to test a failed start or to verify a copy of the database
 peer-tls/   the credential of the epoch in which etcd last started
+private/    the credential that etcd presents until it has passed its checks
 revoked.crl the revoked credentials, for etcd
 lock        held by the supervisor
 """
@@ -42,6 +43,7 @@ class ReplicaDisk:
         self.restore_directory = data_directory / "restore"
         self.scratch_directory = data_directory / "scratch"
         self.peer_tls_directory = data_directory / "peer-tls"
+        self.private_tls_directory = data_directory / "private"
         self.crl_path = data_directory / "revoked.crl"
         self._replaced_directory = data_directory / "replaced"
         self._archive_directory = data_directory / "archived"

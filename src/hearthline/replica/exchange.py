@@ -157,7 +157,8 @@ class StateExchange:
 
     async def _write_state(self) -> None:
         async with self._save_lock:
-            if (state := self.state) != self._saved_state:
+            # The first write is also the first sample of the disk's speed.
+            if (state := self.state) != self._saved_state or not self._write_durations_s:
                 started_at = self._loop.time()
                 await asyncio.to_thread(self._file.write_value, state)
                 self._write_durations_s.append(self._loop.time() - started_at)

@@ -102,6 +102,10 @@ class Group:
             exchange_endpoint.close()
         await self._session.close()
 
+    def trust_certificate(self, certificate_pem: bytes) -> None:
+        for context in self.ssl_contexts:
+            context.load_verify_locations(cadata=certificate_pem.decode())
+
     def get_endpoint(self, name: str) -> Endpoint:
         return self._endpoints[name]
 

@@ -104,20 +104,31 @@ async def replay_log(
     stall_timeout_s: float,
     should_stop: Callable[[], bool] = lambda: False,
 ) -> Replay:
-    """Let etcd apply its log up to `durable_index`. Only time in which it responds is a stall."""
+    """Act as `wait_for_replay`, on an etcd that needs none of this replica's addresses."""
     async with run_isolated_etcd(config, disk, create_isolated_epoch()) as etcd:
-        previous, stall_s = None, 0.0
-        while etcd.process.returncode is None and not should_stop():
-            await asyncio.sleep(POLL_INTERVAL_S)
-            if not (progress := await etcd.fetch_progress(group)):
-                continue
-            if progress.applied_index >= durable_index:
-                return Replay(is_complete=True)
-            stall_s = stall_s + POLL_INTERVAL_S if progress == previous else 0.0
-            if stall_s >= stall_timeout_s:
-                return Replay(progress=progress)
-            previous = progress
-        return Replay(exit_code=etcd.process.returncode)
+        return await wait_for_replay(etcd, group, durable_index, stall_timeout_s, should_stop)
+
+
+async def wait_for_replay(
+    etcd: IsolatedEtcd,
+    group: Group,
+    durable_index: int,
+    stall_timeout_s: float,
+    should_stop: Callable[[], bool],
+) -> Replay:
+    """Let etcd apply its log up to `durable_index`. Only time in which it responds is a stall."""
+    previous, stall_s = None, 0.0
+    while etcd.process.returncode is None and not should_stop():
+        await asyncio.sleep(POLL_INTERVAL_S)
+        if not (progress := await etcd.fetch_progress(group)):
+            continue
+        if progress.applied_index >= durable_index:
+            return Replay(is_complete=True)
+        stall_s = stall_s + POLL_INTERVAL_S if progress == previous else 0.0
+        if stall_s >= stall_timeout_s:
+            return Replay(progress=progress)
+        previous = progress
+    return Replay(exit_code=etcd.process.returncode)
 
 
 async def check_empty_start(config: SupervisorConfig, disk: ReplicaDisk, group: Group) -> bool:

@@ -2,11 +2,10 @@
 
 import asyncio
 import contextlib
-import dataclasses
 import logging
 import math
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Coroutine, Sequence
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -16,17 +15,10 @@ from hearthline.replica.data_check import DataCheck, Verdict
 from hearthline.replica.database_scan import DAMAGE_REASON, scan_file
 from hearthline.replica.disk_monitor import parse_metrics
 from hearthline.replica.erasure import FileEraser
-from hearthline.replica.etcd_process import (
-    NO_OVERRIDES,
-    Overrides,
-    compute_batch_limits,
-    format_listen_flag,
-    format_peer_url,
-    reserve_address,
-    run_etcd,
-    run_watchdog,
-)
+from hearthline.replica.etcd_process import format_peer_url, run_watchdog
+from hearthline.replica.isolation import IsolatedEtcd
 from hearthline.replica.log_progress import LogProgress
+from hearthline.replica.member_process import MemberProcess
 from hearthline.replica.replica import Replica
 from hearthline.replica.revocations import Revocations
 from hearthline.replica.snapshot_gate import SnapshotGate, open_snapshot_gate
@@ -56,7 +48,7 @@ DATA_CHECK_INTERVAL_S = 30.0
 ARCHIVE_AGE_INTERVAL_S = 60
 
 _logger = logging.getLogger(__name__)
-_DEFRAGMENTATION_RETRY_S = 30.0
+_INSTALLATION_PERIOD_S = 30.0
 _DATA_CHECK_INTERVAL_FACTOR = 300
 """The least mean time between two comparisons, as a multiple of their duration."""
 _DISPUTE_INTERVAL_S = 1.0
@@ -67,8 +59,8 @@ _ELECTION_CHECK_INTERVAL_S = 1.0
 _FIRST_ELECTION_TIMEOUT_S = 10.0
 _MEMBERSHIP_INTERVAL_S = 2.0
 _POLL_INTERVAL_S = 0.05
-_PRIVATE_STOP_TIMEOUT_S = 0.2
-"""Enough to hand over the leader's role. At a cold start the successor is often restarting too."""
+_MAX_CATCH_UP_ENTRY_COUNT = 4500
+"""A leader keeps at least 5,000 entries for a follower, and adds more until that one connects."""
 _START_CHECK_INTERVAL_S = 1.0
 
 
@@ -79,6 +71,7 @@ class MemberRunner:
         self._replica = replica
         self._exchange = replica.exchange
         self._data_check = DataCheck(replica.config, replica.group, replica.exchange.get_reports)
+        self._process = MemberProcess(replica)
         self._has_command = has_command
         self._runtime = Runtime()
         self._start_timeout_s = START_TIMEOUT_S
@@ -87,8 +80,8 @@ class MemberRunner:
         """Held during each check of a start or a snapshot. Their requests have own timeouts."""
         self._snapshot_count = 0
         """How many of a leader's databases etcd has been allowed to install."""
-        self._defragmentation_until = 0.0
-        """A defragmentation is due, or has killed etcd and may be retried before a status."""
+        self._may_install_until = 0.0
+        """A copy from a verified source or a defragmentation is due, or the latter was killed."""
         self._is_source_verified = False
         """True from the checks of one copy of a database, until etcd has installed the next."""
         self._election_timeout_ms = replica.config.election_timeout_ms
@@ -97,75 +90,106 @@ class MemberRunner:
     def _endpoint(self) -> Endpoint:
         return self._replica.group.get_endpoint(self._replica.config.name)
 
-    async def run_private_member(self, flags: Sequence[str]) -> int | None:
-        """Act as `run_member`, but unreachable for routers, and only until its data is checked."""
-        replica, config = self._replica, self._replica.config
-        with (
-            reserve_address(config.own_replica.client_address) as address,
-            replica.group.redirect_endpoint(config.name, address),
-        ):
-            replica.is_private = True
-            try:
-                listen_flag = format_listen_flag(config, address)
-                overrides = Overrides(listen_flag, stop_timeout_s=_PRIVATE_STOP_TIMEOUT_S)
-                return await self.run_member(flags, overrides)
-            finally:
-                replica.is_private = replica.is_revision_checked = False
-
-    async def run_member(
-        self, flags: Sequence[str], overrides: Overrides = NO_OVERRIDES
-    ) -> int | None:
-        """Run etcd and return its exit code, or None if the supervisor stops it."""
-        replica, state = self._replica, self._exchange.state
+    async def start_etcd(self, flags: Sequence[str], *, is_private: bool) -> IsolatedEtcd:
+        """Return an etcd that nobody can reach yet. `run_member` continues with it, if it can."""
         await self._exchange.save_state()
-        if replica.revocations:
-            await replica.revocations.prepare_start()
+        if self._replica.revocations:
+            await self._replica.revocations.prepare_start()
         self._election_timeout_ms = self._choose_first_election_timeout_ms(is_overdue=False)
-        override_flags = {**overrides.flags, "election-timeout": self._election_timeout_ms}
-        environment = compute_batch_limits(self._exchange.get_write_duration_s())
-        overrides = dataclasses.replace(overrides, flags=override_flags, environment=environment)
-        replica.set_phase(Phase.LEARNER if state.is_learner else Phase.STARTING, "")
+        timeout_ms = self._election_timeout_ms
+        return await self._process.start_etcd(flags, timeout_ms, is_private=is_private)
+
+    async def stop_etcd(self) -> None:
+        await self._process.stop_etcd()
+
+    async def run_member(self, flags: Sequence[str], *, is_private: bool = False) -> int | None:
+        """Run etcd and return its exit code, or None if the supervisor stops it.
+
+        With `is_private`, routers cannot reach it until its data is checked.
+        """
+        replica, epoch = self._replica, self._exchange.state.epoch
+        replica.set_phase(Phase.LEARNER if self._exchange.state.is_learner else Phase.STARTING, "")
         async with contextlib.AsyncExitStack() as stack:
             gate = stack.enter_context(open_snapshot_gate(replica.disk.database_path))
-            process = await stack.enter_async_context(
-                run_etcd(replica.config, replica.disk, state.epoch, flags, overrides)
-            )
+            stack.push_async_callback(self.stop_etcd)
+            process = (await self.start_etcd(flags, is_private=is_private)).process
             gate.attach_process(process.pid, may_resume=self._may_install())
             report_tick = await stack.enter_async_context(run_watchdog(process.pid))
-            replica.etcd_pid = process.pid
+            replica.etcd_pid, replica.is_private = process.pid, is_private
             spawn_task, progress = self._runtime.spawn_task, LogProgress(replica)
             spawn_task(replica.disk_monitor.run(self._exchange))
             checks = [
-                spawn_task(_wait_for_exit(process, gate)),
-                spawn_task(self._add_ticks(gate, report_tick)),
-                spawn_task(self._apply_rules(state.epoch)),
-                spawn_task(self._detect_failed_start()),
-                spawn_task(progress.follow_metrics()),
-                spawn_task(self._adapt_election_timeout()),
-                spawn_task(self._check_received_databases(gate, report_tick)),
-                spawn_task(self._scan_after_refusals()),
+                _wait_for_exit(process, gate),
+                self._add_ticks(gate, report_tick),
+                self._apply_rules(epoch),
+                self._detect_failed_start(),
+                progress.follow_metrics(),
+                self._adapt_election_timeout(),
+                self._check_received_databases(gate, report_tick),
+                self._scan_after_refusals(),
+                self._join_and_serve(gate, progress),
             ]
-            if replica.is_private:
-                checks.append(spawn_task(self._check_data_once()))
-                checks.append(spawn_task(progress.follow_status()))
-            else:
-                checks.append(spawn_task(self._become_voter(progress)))
-                checks.append(spawn_task(self._check_data_periodically()))
-                checks.append(spawn_task(self._remove_unlisted_voters()))
-                checks.append(spawn_task(self._age_archived_data()))
-                eraser = FileEraser(replica, self._allow_defragmentation)
-                checks += spawn_task(eraser.pad_log()), spawn_task(eraser.defragment_in_turn())
             if replica.revocations:
-                checks.append(spawn_task(self._wait_for_revocation(replica.revocations)))
+                checks.append(self._wait_for_revocation(replica.revocations))
             try:
-                await asyncio.wait(checks, return_when=asyncio.FIRST_COMPLETED)
-                replica.set_phase(Phase.WAITING, next(c.result() for c in checks if c.done()))
+                replica.set_phase(Phase.WAITING, await self._run_checks(*checks))
                 return None if gate.is_closed() else process.returncode
             finally:
                 replica.etcd_pid = replica.etcd_status = None
+                replica.is_private = replica.is_revision_checked = False
                 replica.etcd_responded_at = math.inf
                 replica.ready_at = self._runtime.get_time()
                 await self._runtime.cancel_tasks()
+
+    async def _run_checks(self, *checks: Coroutine[None, None, str]) -> str:
+        """Return the result of the check that ends first, and cancel the others."""
+        tasks = [self._runtime.spawn_task(check) for check in checks]
+        try:
+            await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+            return next(task.result() for task in tasks if task.done())
+        finally:
+            for task in tasks:
+                task.cancel()
+
+    async def _join_and_serve(self, gate: SnapshotGate, progress: LogProgress) -> str:
+        replica = self._replica
+        await self._verify_source_in_advance()
+        gate.choose_signal(may_resume=self._may_install())
+        self._process.admit_peers()
+        reason = ""
+        if replica.is_private:
+            reason = await self._run_checks(self._check_data_once(), progress.follow_status())
+            if not replica.may_serve():
+                return reason
+        if not self._process.admit_routers():
+            return f"restarting etcd at its client address, because {reason}"
+        replica.is_private = replica.is_revision_checked = False
+        eraser = FileEraser(replica, self._allow_defragmentation)
+        return await self._run_checks(
+            self._become_voter(progress),
+            self._check_data_periodically(),
+            self._remove_unlisted_voters(),
+            self._age_archived_data(),
+            eraser.pad_log(),
+            eraser.defragment_in_turn(),
+        )
+
+    async def _verify_source_in_advance(self) -> None:
+        """Spare a replica that is behind the leader's log the first copy, which would end etcd.
+
+        That needs a majority of independent databases that are equal without this one.
+        """
+        replica, state = self._replica, self._exchange.state
+        reports = self._exchange.get_reports()
+        names = [n for n, each in reports.items() if each.is_voter and not each.is_unconfirmed_copy]
+        if self._may_install() or len(names) < rules.count_majority(len(replica.config.replicas)):
+            return
+        leader = await replica.group.find_leader(names)
+        if leader and leader[1].raft_index - state.durable_index > _MAX_CATCH_UP_ENTRY_COUNT:
+            with contextlib.suppress(StoreUnavailableError):
+                async with self._check_lock:
+                    if await self._data_check.check_source(leader[0], names):
+                        self._may_install_until = time.monotonic() + _INSTALLATION_PERIOD_S
 
     async def _add_ticks(self, gate: SnapshotGate, report_tick: Callable[[], None]) -> str:
         while True:
@@ -279,7 +303,7 @@ class MemberRunner:
                 return await self._mark_regressed(regression)
         replica.is_revision_checked, replica.needs_revision_check = not regression, bool(regression)
         if replica.may_serve():
-            return "restarting etcd at its client address, because no commit is missing"
+            return "no commit is missing"
         replica.set_phase(Phase.STARTING, "comparing its data with another replica's")
         while (verdict := await self._compare_at_start()) is not Verdict.INTACT:
             if verdict is Verdict.DAMAGED:
@@ -294,7 +318,7 @@ class MemberRunner:
             await self._confirm_copy()
             self._start_elapsed_s = 0.0
         replica.is_data_checked = True
-        return "restarting etcd at its client address, because its data is intact"
+        return "its data is intact"
 
     async def _compare_at_start(self) -> Verdict:
         async with self._check_lock:
@@ -367,7 +391,7 @@ class MemberRunner:
                     self._is_source_verified = not is_installed
                 if not gate.is_alive():
                     if paths == [replica.disk.database_path]:
-                        self._defragmentation_until = time.monotonic() + _DEFRAGMENTATION_RETRY_S
+                        self._may_install_until = time.monotonic() + _INSTALLATION_PERIOD_S
                     return "restarting etcd, which may now install the leader's database"
                 if accepted_inode:
                     await self._mark_as_copy()
@@ -380,7 +404,7 @@ class MemberRunner:
             gate.resume_process()
 
     async def _allow_defragmentation(self) -> None:
-        self._defragmentation_until = time.monotonic() + _DEFRAGMENTATION_RETRY_S
+        self._may_install_until = time.monotonic() + _INSTALLATION_PERIOD_S
         await asyncio.sleep(2 * TICK_INTERVAL_S)  # Each tick chooses the gate's signal.
 
     def _may_install(self) -> bool:
@@ -389,9 +413,9 @@ class MemberRunner:
         A learner has no data to lose. During a space alarm, a router defragments the file.
         """
         status = self._replica.etcd_status
-        is_full = bool(status and status.has_space_alarm)
-        is_full |= time.monotonic() < self._defragmentation_until
-        return self._is_source_verified or self._exchange.state.is_learner or is_full
+        is_due = bool(status and status.has_space_alarm)
+        is_due |= time.monotonic() < self._may_install_until
+        return self._is_source_verified or self._exchange.state.is_learner or is_due
 
     async def _check_database(self, path: Path) -> None:
         """Raise `StoreUnavailableError` if the file is damaged, or its source is disputed."""

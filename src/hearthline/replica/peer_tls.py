@@ -1,9 +1,8 @@
-"""The credential with which etcd reaches the other members of its epoch."""
+"""The credential with which etcd reaches the other members of its epoch, and a private one."""
 
 import datetime
 import hashlib
 import ipaddress
-import shutil
 from collections.abc import Sequence, Set
 from pathlib import Path
 
@@ -12,7 +11,9 @@ from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 
 from hearthline.protocol.addresses import split_address
-from hearthline.protocol.pki.authority import generate_key, write_credentials
+from hearthline.protocol.files import sync_directory
+from hearthline.protocol.pki.authority import encode_key, generate_key, read_certificate
+from hearthline.protocol.pki.credentials import AUTHORITY_FILE, CREDENTIAL_FILE
 from hearthline.replica.config import SupervisorConfig
 from hearthline.replica.credentials import read_alternative_names
 from hearthline.replica.state import PeerEpoch
@@ -36,14 +37,32 @@ def prepare_peer_credentials(
     authority_key, key = ec.derive_private_key(scalar, ec.SECP256R1()), generate_key()
     constraints = x509.BasicConstraints(ca=True, path_length=0)
     names = x509.SubjectAlternativeName([*map(_convert_host, hosts)] or _list_own_names(config))
-    shutil.rmtree(output_directory, ignore_errors=True)  # A full disk leaves partial files.
-    write_credentials(
+    write_credential_files(
         output_directory,
-        key,
-        _sign_certificate(_PEER_NAME, key, names, authority_key),
+        _sign_certificate(_PEER_NAME, key, names, authority_key) + encode_key(key),
         _sign_certificate(_AUTHORITY_NAME, authority_key, constraints, authority_key),
     )
     return output_directory
+
+
+def create_private_credential(config: SupervisorConfig) -> tuple[bytes, bytes]:
+    """Return a new self-signed certificate with this replica's identity, and its key."""
+    key, subject, serial_number = generate_key(), _PEER_NAME, 0
+    if config.credentials_directory:
+        own = read_certificate(config.credentials_directory)
+        subject, serial_number = own.subject, own.serial_number
+    names = x509.SubjectAlternativeName({*_list_own_names(config), _convert_host("127.0.0.1")})
+    return _sign_certificate(subject, key, names, key, subject, serial_number), encode_key(key)
+
+
+def write_credential_files(directory: Path, credential: bytes, authorities: bytes) -> None:
+    """Write the files for one start of etcd. Each start rewrites them, so they need no fsync."""
+    if not directory.exists():
+        directory.mkdir(mode=0o700, parents=True)
+        sync_directory(directory.parent)
+    for name, content in ((CREDENTIAL_FILE, credential), (AUTHORITY_FILE, authorities)):
+        (directory / name).touch(mode=0o600)
+        (directory / name).write_bytes(content)
 
 
 def _list_own_names(config: SupervisorConfig) -> Sequence[x509.GeneralName]:
@@ -69,13 +88,15 @@ def _sign_certificate(
     key: ec.EllipticCurvePrivateKey,
     extension: x509.ExtensionType,
     authority_key: ec.EllipticCurvePrivateKey,
+    issuer: x509.Name = _AUTHORITY_NAME,
+    serial_number: int = 0,
 ) -> bytes:
     """Return a certificate that is always valid, so a wrong clock cannot prevent a recovery."""
     builder = x509.CertificateBuilder(
-        issuer_name=_AUTHORITY_NAME,
+        issuer_name=issuer,
         subject_name=subject,
         public_key=key.public_key(),
-        serial_number=x509.random_serial_number(),
+        serial_number=serial_number or x509.random_serial_number(),
         not_valid_before=datetime.datetime(1970, 1, 1),
         not_valid_after=datetime.datetime(9999, 12, 31),
     ).add_extension(extension, critical=True)

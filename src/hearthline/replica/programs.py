@@ -58,11 +58,13 @@ async def check_etcd_version(etcd_command: str, *, has_tls: bool = False) -> str
     return match[2]
 
 
-def format_client_flags(url: str, credentials_directory: Path | None) -> list[str]:
+def format_client_flags(
+    url: str, credentials_directory: Path | None, authority_directory: Path | None = None
+) -> list[str]:
     """Return the flags with which `etcdctl` reaches the member at `url`."""
     flags = [f"--endpoints={url}"]
     if credentials_directory:
-        flags.append(f"--cacert={credentials_directory / AUTHORITY_FILE}")
+        flags.append(f"--cacert={(authority_directory or credentials_directory) / AUTHORITY_FILE}")
         flags += (f"--{name}={credentials_directory / CREDENTIAL_FILE}" for name in ("cert", "key"))
     return flags
 

@@ -66,6 +66,7 @@ class Replica:
         self.needs_revision_check = False
         """Whether etcd must run out of the routers' reach, even if `is_data_checked`."""
         self.refused_snapshot_count = 0
+        self.is_isolated = False
         self.is_private = False
         self.is_revision_checked = False
         self.is_recovering = False
@@ -137,7 +138,10 @@ class Replica:
 
     async def observe_group(self, should_probe: bool) -> View:
         """Return the `View` for a decision. Without `should_probe`, it shows no leader."""
-        names = [replica.name for replica in self.config.other_replicas]
+        # A probe of an etcd that accepts no connection yet would take its whole timeout.
+        reports = self.exchange.get_reports()
+        starting_names = {n for n, each in reports.items() if each.is_isolated or each.is_private}
+        names = {replica.name for replica in self.config.other_replicas} - starting_names
         statuses = await self.group.probe_members(names) if should_probe else {}
         trust = self.revocations.trust if self.revocations else None
         is_trusting = self.config.trust_disks_after_power_loss
@@ -176,6 +180,8 @@ class Replica:
             peer_addresses={each.name: each.peer_address for each in self.config.replicas},
             has_voted=self.committed_at > -math.inf,
             is_private=self.is_private,
+            is_isolated=self.is_isolated,
+            has_file_digest=True,
             is_recovering=self.is_recovering,
             is_stopping=self.is_stopping,
             is_candidate=is_candidate and bool(state.history),

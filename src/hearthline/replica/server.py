@@ -17,7 +17,7 @@ from hearthline.protocol.addresses import split_address
 from hearthline.protocol.pki.credentials import create_server_context, parse_identity
 from hearthline.replica import rules
 from hearthline.replica.config import SupervisorConfig
-from hearthline.replica.consistency import fetch_digest
+from hearthline.replica.consistency import fetch_digest, fetch_file_digest
 from hearthline.replica.credentials import check_journal_credentials, replace_expired_credential
 from hearthline.replica.disk import ReplicaDisk
 from hearthline.replica.group import SNAPSHOT_CONTENT_TYPE, Group
@@ -98,6 +98,7 @@ class _Endpoints:
             web.post("/exchange", self._exchange_reports),
             web.post(WITNESS_PATH, self._exchange_histories),
             web.post("/digest", self._send_digest),
+            web.post("/file-digest", self._send_file_digest),
             web.post("/bootstrap", self._run_bootstrap),
             web.post("/force-recovery", self._run_forced_recovery),
             web.post("/restore", self._run_restore),
@@ -146,6 +147,10 @@ class _Endpoints:
         revision, config = msgspec.json.decode(await request.read(), type=int), self._replica.config
         digest = await fetch_digest(self._replica.group, config.name, revision)
         return _create_response(digest)
+
+    async def _send_file_digest(self, request: web.Request) -> web.Response:
+        revision, replica = msgspec.json.decode(await request.read(), type=int), self._replica
+        return _create_response(await fetch_file_digest(replica.config, replica.group, revision))
 
     async def _run_bootstrap(self, request: web.Request) -> web.Response:
         await self._supervisor.bootstrap(msgspec.json.decode(await request.read(), type=PeerEpoch))

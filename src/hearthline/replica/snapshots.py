@@ -21,10 +21,12 @@ class _SnapshotStatus(msgspec.Struct):
     revision: int = 0
 
 
-async def save_snapshot(config: SupervisorConfig, url: str, output_path: Path) -> None:
+async def save_snapshot(
+    config: SupervisorConfig, url: str, output_path: Path, authority_directory: Path | None = None
+) -> None:
     """Write a consistent copy of the database of the member at `url`, or raise `ConfigError`."""
     etcdctl = find_tool("etcdctl", config.etcd_command)
-    flags = format_client_flags(url, config.credentials_directory)
+    flags = format_client_flags(url, config.credentials_directory, authority_directory)
     await run_program(etcdctl, *flags, "snapshot", "save", str(output_path))
 
 

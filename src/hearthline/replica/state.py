@@ -63,7 +63,11 @@ class PeerReport(msgspec.Struct, frozen=True):
     has_voted: bool = False
     """Whether the sender's etcd has been a voter since its supervisor started."""
     is_private: bool = False
-    """Whether the sender's etcd runs with a client address that only its supervisor knows."""
+    """Whether the sender's etcd takes part in Raft, but has only its supervisor as a client."""
+    is_isolated: bool = False
+    """Whether the sender's etcd holds its addresses, but has yet to admit its peers."""
+    has_file_digest: bool = False
+    """Whether the sender serves `/file-digest`, which release 0.9.0 lacks."""
     is_recovering: bool = False
     """Whether an operator is forcing a recovery from the sender's disk."""
     is_stopping: bool = False

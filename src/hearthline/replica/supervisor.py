@@ -79,17 +79,20 @@ class Supervisor:
     async def run(self, serve_client_address: _ServerFactory) -> None:
         """Supervise etcd, and return if a signal from elsewhere ends it."""
         await asyncio.to_thread(shutil.rmtree, self._disk.scratch_directory, ignore_errors=True)
-        while True:
-            try:
-                async with self._step_lock:
-                    exit_code = await self._run_step(serve_client_address)
-            except (OSError, StoreUnavailableError) as error:
-                self._replica.set_phase(Phase.WAITING, f"cannot start yet: {error}")
-                exit_code = 1
-            if exit_code is not None:
-                if -exit_code in _STOP_SIGNALS:
-                    return
-                await asyncio.sleep(_RESTART_BACKOFF_S)
+        try:
+            while True:
+                try:
+                    async with self._step_lock:
+                        exit_code = await self._run_step(serve_client_address)
+                except (OSError, StoreUnavailableError) as error:
+                    self._replica.set_phase(Phase.WAITING, f"cannot start yet: {error}")
+                    exit_code = 1
+                if exit_code is not None:
+                    if -exit_code in _STOP_SIGNALS:
+                        return
+                    await asyncio.sleep(_RESTART_BACKOFF_S)
+        finally:
+            await self._runner.stop_etcd()
 
     async def bootstrap(self, epoch: PeerEpoch) -> None:
         self._check_empty()
@@ -167,6 +170,7 @@ class Supervisor:
             case rules.CheckLog():
                 return await self._check_log(view)
             case rules.Rejoin():
+                await self._runner.stop_etcd()
                 await self._rejoin(decision, view)
             case rules.Run():
                 exchange.check = rules.Check.VERIFIED
@@ -183,6 +187,8 @@ class Supervisor:
         if not isinstance(decision, rules.Wait):
             return decision, view
         self._replica.set_phase(Phase.WAITING, decision.reason)
+        if decision.needs_router or view.regression or self._exchange.state.stale_reason:
+            await self._runner.stop_etcd()  # Otherwise the etcd that has checked the log waits too.
         await asyncio.sleep(_RETRY_INTERVAL_S)
         if decision.needs_router:
             # A router that has lost its own state knows only etcd's addresses.
@@ -205,11 +211,10 @@ class Supervisor:
             return self._is_stop_requested or not rules.needs_log_check(exchange.state, current)
 
         timeout_s = (1 + replica.failed_start_count) * _REPLAY_STALL_TIMEOUT_S
-        replay = await self._replay_log(min(timeout_s, _MAX_REPLAY_STALL_TIMEOUT_S), should_stop)
+        replay = await self._replay_and_scan(
+            min(timeout_s, _MAX_REPLAY_STALL_TIMEOUT_S), should_stop
+        )
         if replay.is_complete:
-            is_exempt = replica.is_data_checked or exchange.state.stale_reason
-            if self._config.other_replicas and not is_exempt:
-                await self._scan_stopped_database()
             replica.log_end = await asyncio.to_thread(read_log_end, self._disk.log_directory)
             replica.log_check, replica.readable_index = rules.LogCheck.PASSED, math.inf
         elif progress := replay.progress:
@@ -230,15 +235,36 @@ class Supervisor:
             replica.set_phase(Phase.WAITING, f"etcd exited with code {replay.exit_code}")
         return await self._count_failed_start(replay.exit_code)
 
-    async def _scan_stopped_database(self) -> None:
-        """Scan the database file, and record any damage.
+    async def _replay_and_scan(
+        self, stall_timeout_s: float, should_stop: Callable[[], bool]
+    ) -> isolation.Replay:
+        """Replay the log, and record any damage in the database.
 
         A sole replica has nothing to rejoin, so it starts, and then repairs what it can.
         """
-        self._replica.set_phase(Phase.WAITING, "scanning its database")
-        if await database_scan.scan_file(self._disk.database_path):
-            self._exchange.state = self._exchange.state.mark_damaged(database_scan.DAMAGE_REASON)
-            await self._exchange.save_state()
+        replica, exchange, path = self._replica, self._exchange, self._disk.database_path
+        needs_scan = bool(self._config.other_replicas) and not replica.is_data_checked
+        await self._runner.stop_etcd()
+        if exchange.state.stale_reason or replica.readable_index != math.inf:
+            replay = await self._replay_log(stall_timeout_s, should_stop)
+        else:  # Nothing suggests damage, so this process can become the member.
+            etcd = await self._runner.start_etcd(RESTART_FLAGS, is_private=True)
+            replay, inode = await asyncio.gather(
+                isolation.wait_for_replay(
+                    etcd, replica.group, exchange.state.durable_index, stall_timeout_s, should_stop
+                ),
+                database_scan.find_intact_inode(path) if needs_scan else asyncio.sleep(0),
+            )
+            # At its start, etcd finishes the installation of a leader's database.
+            if replay.is_complete and (not needs_scan or inode == path.stat().st_ino):
+                return replay
+            await self._runner.stop_etcd()
+        if replay.is_complete and needs_scan and not exchange.state.stale_reason:
+            replica.set_phase(Phase.WAITING, "scanning its database")
+            if await database_scan.scan_file(path):
+                exchange.state = exchange.state.mark_damaged(database_scan.DAMAGE_REASON)
+                await exchange.save_state()
+        return replay
 
     async def _replay_log(
         self, stall_timeout_s: float, should_stop: Callable[[], bool] = lambda: False
@@ -272,9 +298,9 @@ class Supervisor:
         replica = self._replica
         if replica.may_serve() or not self._config.other_replicas:
             return await self._run_member(RESTART_FLAGS)
-        exit_code = await self._runner.run_private_member(RESTART_FLAGS)
-        if replica.may_serve():
-            self._first_start_flags = RESTART_FLAGS
+        exit_code = await self._runner.run_member(RESTART_FLAGS, is_private=True)
+        if replica.may_serve() and not self._config.credentials_directory:
+            self._first_start_flags = RESTART_FLAGS  # Without TLS, it had another client address.
         return await self._count_failed_start(exit_code)
 
     async def _run_member(self, flags: Sequence[str]) -> int | None:
@@ -361,6 +387,7 @@ class Supervisor:
         self._is_stop_requested = True
         try:
             async with self._step_lock:
+                await self._runner.stop_etcd()
                 yield
         finally:
             self._is_stop_requested = False

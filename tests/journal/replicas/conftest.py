@@ -10,7 +10,7 @@ async def start_group(tmp_path):
     """Return an async function that starts real replicas, and one router's write load on them."""
     async with contextlib.AsyncExitStack() as stack:
 
-        async def start(replica_count=3, has_tls=False, commands=(), **settings):
+        async def start(replica_count=3, has_tls=True, commands=(), **settings):
             group = ReplicaGroup(tmp_path, replica_count, has_tls, **settings)
             stack.callback(group.close)
             group.commands.update(commands)

@@ -4,6 +4,7 @@ import asyncio
 import os
 import random
 import struct
+import zlib
 from unittest import mock
 
 import pytest
@@ -159,3 +160,16 @@ async def test_running_member_is_scanned_without_a_copy(start_group, monkeypatch
         await replace_values()
         assert not await scan_member(group.config, client.get_endpoint("a"))
     save_snapshot.assert_not_called()
+
+
+async def test_hash_of_a_file_depends_only_on_its_entries_up_to_the_revision(start_group):
+    (group, load), rng = await start_group(1), random.Random(0)
+    await write_random_history(group, load.store, rng)
+    await load.wait_for_writes(100)
+    group.kill("a")
+    with (path := group.directory / "a/etcd/member/snap/db").open("rb") as file:
+        tree = database_file._Tree(file.fileno())
+        items = list(tree.list_bucket(dict(tree.list_items(tree.read_page(tree.root_id)))[b"key"]))
+    for revision in (int.from_bytes(key[:8]) for key, _ in [*rng.sample(items, 20), items[-1]]):
+        data = b"".join(key + value for key, value in items if int.from_bytes(key[:8]) <= revision)
+        assert database_file.compute_hash(path, b"", revision)[0] == zlib.crc32(data)
