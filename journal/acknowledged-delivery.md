@@ -17,7 +17,12 @@ One rule replaces the checks for a full send buffer, for a FIN before a write, f
 | `SO_TIMESTAMPING` with `TX_ACK` | It signals through `EPOLLERR`, which the event loop takes for a failed socket |
 | `SIOCOUTQ` | It is relative to the transport's buffer, which uvloop empties at an error |
 | Waiting in the handler | A pipelined call would wait for the 40 ms of a delayed acknowledgement |
-| Counting sent bytes after every reset | It bills replies that a network has lost ([K1721](bugs/K1721.md)). Only repeated resets count ([K680](bugs/K680.md)) |
+| Counting sent bytes after every reset | It bills replies that a network has lost ([K1721](bugs/K1721.md)). |
+| Counting the fourth reset in a row | A client that lets every fourth reply end normally pays for no other ([K680](bugs/K680.md)), and a network that resets every call is billed |
+| Checking the path before every reply | It adds a delayed acknowledgement, 40 to 200 ms, to every blocking call |
+
+**Resets.** A client's reset and a NAT's differ in one way: the NAT has lost its state at some time during the call, and resets any packet. So for a tenant with an unacknowledged reset in the last day, a router that has not heard the client for 0.1 s first sends a byte without text, and waits for its acknowledgement.
+A reset then counts only within 0.35 s and a round trip of the client's last packet, by `tcpi_last_ack_recv`. Other tenants, and calls through the generated HAProxy, pay one lookup.
 
 The router cannot see whether the client's program has read its kernel's buffer, nor what a proxy has passed on.
 

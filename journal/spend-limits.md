@@ -46,7 +46,7 @@ The ledger's sum is an upper bound, which suits a retryable refusal. A stop is i
 - **From 90% of the limit on, an owner reports the real output of each request that has outgrown its reservation,** by reservation ID. So an adopter's report replaces its predecessor's. An entry lapses after 1.5 s, and an owner whose session may have ended sends none.
 - **A finished request keeps its cost** only if it had a reader, or was ordered for later.
 - **It is only in memory.** A new coordinator, a lost report and a router of release 0.9.0 can only lower it.
-- No request without a stream stops. It would be free, so routers that decided at once stopped all of them ([K1994](bugs/K1994.md)). A closed stream's output does not count ([K1993](bugs/K1993.md)).
+- No request without an open stream stops. It would be free, so routers that decided at once stopped all of them ([K1994](bugs/K1994.md)). A closed stream's output does not count ([K1993](bugs/K1993.md)).
 - A stream stops if that sum reaches the limit even without it, so a sole one finishes.
 
 ## Withheld answers
@@ -55,7 +55,7 @@ Three rules cannot all hold: the limit is kept, a tenant below it is admitted, a
 
 `router/limits/delivery_limits.py` asks the tenant's coordinator before such a delivery. That admits it if the known costs are below the limit, and adds its cost to them. One router decides in order, so the limit is exceeded by at most one answer, and nothing is withheld below it. The lower bound suits this, because a blocking call cannot be retried for free.
 
-- **A long answer without a stream** is decided by its owner before the commit, and only from 90% of the limit on. It otherwise counts in no known cost while it runs, since it may never be billed.
+- **A long answer without an open stream** is decided by its owner before the commit, and only from 90% of the limit on. If no client awaits it, its first fetch decides. It otherwise counts in no known cost while it runs, since it may never be billed.
 - **A late fetch** reads its bill first, so a paid answer is never withheld. A resume within 30 s of the outcome reads nothing.
 - **Unknown means deliver.** After 1 s at the owner or 5 s for a fetch, and with a coordinator of release 0.9.0, the answer is delivered and billed.
 

@@ -4,7 +4,7 @@
 
 **Rank:** 2
 
-**Issue:** If a tenant's network resets over three calls in a row at one router, the tenant pays for the later lost replies, and their `store: false` text is erased
+**Issue:** If a tenant's network has reset a reply in the last day, and fails again within 0.1 s and a round trip before another, that reply is billed and its `store: false` text is erased
 
 **Workaround:** Leave `store` on and retry with an `Idempotency-Key`
 
@@ -14,9 +14,10 @@
 
 **Cause:** The first fix of [K680](K680.md) counted every reset as an acknowledgement.
 
-**Fix:** A router forgives three separate resets of each tenant, until the tenant acknowledges a reply. Calls that are open at the same time count as one.
-The second version forgot resets only after an hour without one, so a busy tenant would have paid for nearly every lost reply.
+**Fix:** A reset counts only if the client's TCP was heard just before the reply. A network that has failed earlier resets the router's check instead, before any text is sent.
 
-**Why it remains:** A router cannot tell such a network from a client that reads each reply and then resets ([K680](K680.md)). This is a regression: release 0.9.0 billed neither.
+**Why it remains:** In that last moment, a router receives the same packets from a failed network as from a client that reads the reply and resets. It must bill both or neither, and neither is [K680](K680.md). Release 0.9.0 billed neither.
 
-**Test:** `tests/api/test_acknowledgements.py::test_only_resets_of_consecutive_calls_are_deliveries`, and `test_replies_that_a_network_resets_every_ten_minutes_are_no_deliveries` for the open part
+**Failed attempts:** Forgiving three resets in a row billed the later replies of a network that resets every call.
+
+**Test:** `tests/api/test_acknowledgements.py::test_reply_that_a_network_resets_is_no_delivery`, and `test_reply_just_after_a_failure_of_the_network_is_no_delivery` for the open part

@@ -2,11 +2,11 @@
 
 **Status:** partly fixed
 
-**Rank:** 1
+**Rank:** 2
 
-**Issue:** A client that resets its connection right after a short reply does not pay for it, if it lets every fourth reply end normally
+**Issue:** A client that resets its connections after short replies does not pay for the calls that are open at its first reset in a day, at each router. Nor does one whose TCP is modified to acknowledge nothing
 
-**Workaround:** Set `--tokens-per-minute`
+**Workaround:** Put the generated HAProxy before the routers, and set `--tokens-per-minute`
 
 **Found by:** reasoning, in the design of [acknowledged delivery](../acknowledged-delivery.md), and an independent model-run test of release 0.9.0
 
@@ -14,12 +14,12 @@
 
 **Cause:** Linux ignores the acknowledgement number of a reset, so the router could not tell this from a reply that never arrived.
 
-**Fix:** A failed network resets the calls that are open at one time, while such a client resets call after call. So a router forgives three separate resets of each tenant, until the tenant acknowledges a reply, and bills the rest. TCP keepalives find a lost NAT mapping before a slow reply is sent.
+**Fix:** After a tenant's first such reset, a router checks that the connection works just before each reply. A reset right after that is the client's, and is billed, however many other replies end normally.
 
-With that, 1,940 of 2,000 tokens were billed in the same test.
+**Cost:** For a day, that tenant's blocking replies from that router take a round trip and a delayed acknowledgement longer.
 
-**Test:** `tests/api/test_acknowledgements.py::test_reply_that_is_read_and_reset_before_its_acknowledgement_is_a_delivery`
+**Test:** `tests/api/test_acknowledgements.py::test_reply_that_is_read_and_reset_before_its_acknowledgement_is_a_delivery`, `tests/api/test_acknowledgements.py::test_acknowledged_replies_do_not_end_the_checks_of_a_tenant`, and `test_first_reset_of_a_tenant_is_its_clients` for the open part
 
-**Why it remains:** Such a client looks like one whose network loses replies, and a reply that was not delivered must not be billed. `test_client_that_resets_every_second_reply_pays_for_some_of_those` shows it.
+**Why it remains:** A client that reads a reply and sends nothing is, to a router, a network that has dropped the reply. No rule can bill one and not the other. The first reset could be billed only by delaying every tenant's replies.
 
-**Failed attempts:** Counting every reset billed replies that never arrived ([K1721](K1721.md)).
+**Failed attempts:** Counting every reset billed replies that never arrived ([K1721](K1721.md)). Counting the fourth reset in a row let a client reset three replies in four.

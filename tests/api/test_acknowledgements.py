@@ -12,7 +12,6 @@ import pytest
 from hearthline.protocol.link import Identity, Role
 from hearthline.protocol.pki.authority import CREDENTIAL_FILE, Authority
 from hearthline.router.api import channel, connection, server
-from hearthline.router.billing import resets
 from tests.support.api import API_KEY, REQUEST_ID, build_text_events
 from tests.support.api_calls import CHAT, REQUEST, UnbilledService, encode_head, wait_for_handlers
 from tests.support.expected_failures import expect_failure
@@ -21,6 +20,8 @@ from tests.support.waiting import wait_for_result
 FETCH = f"GET {CHAT}/{REQUEST_ID}"
 STREAM = f"{FETCH}?stream=true"
 END_OF_BODY = b'"attempt":1}}'
+TENANT = "tenant"
+TCP_REPAIR = 19
 RECEIVE_BUFFER_BYTES = 32 << 10
 """Linux doubles the requested size."""
 
@@ -160,74 +161,102 @@ async def test_reply_that_is_read_and_closed_during_a_stall_is_a_delivery(
     assert has_complete_receipt(service)
 
 
-@pytest.mark.parametrize("line", [FETCH, STREAM])
-@pytest.mark.parametrize("headers", [(), ("Connection: close",), ("Via: 1.1 hearthline-haproxy",)])
-async def test_reply_that_is_read_and_reset_before_its_acknowledgement_is_a_delivery(
-    api_server, client, service, line, headers, monkeypatch
-):
-    """K680 and K1520."""
-    if "haproxy" not in str(headers):
-        monkeypatch.setattr(resets, "MAX_FORGIVEN_COUNT", 0)
-    await start_call(client, service, line, *headers)
+def record_earlier_reset(api_server):
+    api_server.gate.resets.record_reset(TENANT, api_server.gate.get_time())
+
+
+async def read_and_reset(api_server, client, service, line):
     client.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
     client.setsockopt(socket.IPPROTO_TCP, socket.TCP_QUICKACK, 0)
 
-    def read_and_reset():
+    def read_reply():
         read_until(client, END_OF_BODY if line == FETCH else b"\r\n0\r\n\r\n")
         client.close()
 
     service.is_finished.set()
-    await asyncio.to_thread(read_and_reset)
+    await asyncio.to_thread(read_reply)
     await wait_for_handlers(api_server)
+
+
+@pytest.mark.parametrize("line", [FETCH, STREAM])
+@pytest.mark.parametrize(
+    ("headers", "delay_s"),
+    [((), 0), ((), 1.0), (("Connection: close",), 0), (("Via: 1.1 hearthline-haproxy",), 0)],
+)
+async def test_reply_that_is_read_and_reset_before_its_acknowledgement_is_a_delivery(
+    api_server, client, service, line, headers, delay_s, monkeypatch
+):
+    """K680 and K1520."""
+    monkeypatch.setattr(channel, "_MAX_ACKNOWLEDGEMENT_DELAY_S", 0.8)
+    if "haproxy" not in str(headers):
+        record_earlier_reset(api_server)
+    await start_call(client, service, line, *headers)
+    await asyncio.sleep(delay_s)
+    await read_and_reset(api_server, client, service, line)
     assert has_complete_receipt(service)
 
 
-def test_only_resets_of_consecutive_calls_are_deliveries():
-    """K1721: a failure of the network resets all the calls that are open."""
-    history = resets.ResetHistory()
-    assert not any(history.record_reset("acme", 0.0, now) for now in range(1, 100))
-    results = [history.record_reset("acme", now - 0.5, now) for now in range(100, 104)]
-    assert results == [False, False, True, True]
-    assert not history.record_reset("globex", 104, 105)
-    assert not history.record_reset("acme", 4000, 4001)
-
-
-@pytest.mark.parametrize("headers", [(), ("Connection: close",)])
-async def test_acknowledged_reply_ends_a_series_of_resets(
-    api_server, client, service, headers, monkeypatch
+async def test_acknowledged_replies_do_not_end_the_checks_of_a_tenant(
+    api_server, client, service, monkeypatch
 ):
-    """K1721: the network of a busy tenant resets some calls in every hour."""
-    tenants = []
-    monkeypatch.setattr(
-        resets.ResetHistory, "record_acknowledgement", lambda _, t: tenants.append(t)
-    )
-    await start_call(client, service, FETCH, *headers)
+    """K680: the client lets some replies end normally."""
+    monkeypatch.setattr(channel, "_MAX_ACKNOWLEDGEMENT_DELAY_S", 10)
+    record_earlier_reset(api_server)
+    await start_call(client, service, FETCH)
     service.is_finished.set()
     await asyncio.to_thread(read_until, client, END_OF_BODY)
-    await wait_for_result(lambda: tenants)
+    await wait_for_result(lambda: has_complete_receipt(service))
+    for state in (service.receipts, service.is_finished, service.is_waiting):
+        state.clear()
+    await start_call(client, service, FETCH)
+    await read_and_reset(api_server, client, service, FETCH)
+    assert has_complete_receipt(service)
 
 
-def count_billed_resets_between_acknowledgements():
-    history, billed_count = resets.ResetHistory(), 0
-    for now in range(10, 1000, 10):
-        billed_count += history.record_reset("acme", now - 5, now)
-        history.record_acknowledgement("acme")
-    return billed_count
+async def lose_reply(api_server, client, service):
+    """In repair mode a socket closes silently, and its kernel resets the next packet."""
+    try:
+        client.setsockopt(socket.IPPROTO_TCP, TCP_REPAIR, 1)
+    except PermissionError:
+        pytest.skip("TCP_REPAIR needs CAP_NET_ADMIN")
+    client.close()
+    await asyncio.sleep(0.2)
+    service.is_finished.set()
+    await wait_for_handlers(api_server)
 
 
-def test_resets_between_acknowledged_replies_are_no_deliveries():
-    assert count_billed_resets_between_acknowledgements() == 0
+@pytest.mark.parametrize("line", [FETCH, STREAM])
+@pytest.mark.parametrize("has_earlier_reset", [False, True])
+async def test_reply_that_a_network_resets_is_no_delivery(
+    api_server, client, service, line, has_earlier_reset
+):
+    """K1721."""
+    if has_earlier_reset:
+        record_earlier_reset(api_server)
+    await start_call(client, service, line)
+    await asyncio.sleep(0.1)
+    await lose_reply(api_server, client, service)
+    assert not has_complete_receipt(service)
+    assert line == STREAM or api_server.gate.resets.has_recent_reset(TENANT, time.monotonic())
 
 
-@expect_failure("K680: a client that acknowledges some replies can reset the others for free")
-def test_client_that_resets_every_second_reply_pays_for_some_of_those():
-    assert count_billed_resets_between_acknowledgements() > 0
+@expect_failure("K680: a tenant's first reset in a day is taken for its network's")
+@pytest.mark.parametrize("client", ["plain"], indirect=True)
+async def test_first_reset_of_a_tenant_is_its_clients(api_server, client, service):
+    await start_call(client, service, FETCH)
+    assert api_server.list_connections()[-1].is_reset_by_client(0)
 
 
-@expect_failure("K1721: a tenant whose network resets every call pays from the fourth on")
-def test_replies_that_a_network_resets_every_ten_minutes_are_no_deliveries():
-    history = resets.ResetHistory()
-    assert not any(history.record_reset("acme", now - 5, now) for now in range(600, 3600, 600))
+@expect_failure("K1721: a network that fails just before a reply looks like a client's reset")
+@pytest.mark.parametrize("client", ["plain"], indirect=True)
+async def test_reply_just_after_a_failure_of_the_network_is_no_delivery(
+    api_server, client, service, monkeypatch
+):
+    monkeypatch.setattr(channel, "_MAX_UNCHECKED_SILENCE_S", 10)
+    record_earlier_reset(api_server)
+    await start_call(client, service, FETCH)
+    await lose_reply(api_server, client, service)
+    assert not has_complete_receipt(service)
 
 
 @pytest.mark.parametrize("is_reset", [False, True])

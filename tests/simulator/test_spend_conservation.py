@@ -511,3 +511,26 @@ def test_keyed_and_resumed_streams_are_delivered_at_the_limit():
         assert await fetch_statuses(tenant, [keyed_id, recent_id]) == [200, 200]
 
     assert tenant.run(send_traffic) == 5
+
+
+@pytest.mark.parametrize("fields", [{"background": True}, {}])
+def test_closed_streams_are_withheld_and_not_stopped(fields):
+    """K2120. A stop would make their output free, and so leave the limit unused."""
+    tenant = SpendingTenant(1, limit_cents=50)
+    body = {"model": MODEL, "input": "hi", "fake_output_tokens": 3000} | fields
+
+    async def send_traffic():
+        request_ids = []
+        for router_id in tenant.fleet.cluster.routers:
+            request_ids.append(await close_stream(tenant.fleet, router_id, body, router_id))
+            await asyncio.sleep(1)
+        await asyncio.sleep(120)
+        statuses = []
+        for request_id in reversed(request_ids):  # The last to end was below the limit again.
+            statuses += await fetch_statuses(tenant, [request_id])
+            await asyncio.sleep(35)
+        assert sorted(statuses) == [200, 200, 409, 409]
+        await raise_limit(tenant)
+        assert await fetch_statuses(tenant, request_ids) == [200] * 4
+
+    assert tenant.run(send_traffic) == 120

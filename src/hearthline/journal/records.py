@@ -195,7 +195,7 @@ class Outcome(Stored, frozen=True):
     has_spend_limit: bool = False
     """Whether it counts against a spend limit while it is unread."""
     is_withheld: bool = False
-    """Whether a spend limit was reached when it completed, so that each delivery must ask again."""
+    """Whether no spend limit has admitted its cost yet, so that a delivery must ask for that."""
 
 
 class Receipt(Stored, frozen=True):

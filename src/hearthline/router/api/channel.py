@@ -36,6 +36,14 @@ _MAX_POLL_DELAY_S = 1.0
 _TCP_INFO = struct.Struct("B51xI64xQ")
 _TCP_TRANSMISSIONS = struct.Struct("2xB197xQQ")
 """`tcpi_retransmits`, `tcpi_bytes_sent` and `tcpi_bytes_retrans`, which Linux has since 4.19."""
+_TCP_TIMES = struct.Struct("52xII8xI")
+"""`tcpi_last_data_recv` and `tcpi_last_ack_recv` in ms, and `tcpi_rtt` in microseconds."""
+_MAX_UNCHECKED_SILENCE_S = 0.1
+"""A client that has been silent for longer, beyond its round trip, may have lost its network."""
+_MAX_ACKNOWLEDGEMENT_DELAY_S = 0.25
+"""Linux and Windows delay an acknowledgement by at most 0.2 s."""
+_PATH_CHECK_TIMEOUT_S = 1.0
+_MAX_PATH_POLL_DELAY_S = 0.01
 _TCP_ESTABLISHED, _TCP_CLOSE = 1, 7
 _RESET_ON_CLOSE = struct.pack("ii", 1, 0)
 
@@ -77,6 +85,7 @@ class Channel(asyncio.Protocol, abc.ABC):
         "_write_event",
         "is_closing",
         "is_congested",
+        "is_path_checked",
         "socket",
         "written_bytes",
     )
@@ -87,6 +96,8 @@ class Channel(asyncio.Protocol, abc.ABC):
         """Once true, input and writes are discarded."""
         self.is_congested = False
         """Whether the unsent bytes in the router's memory exceed `WRITE_BUFFER_BYTES`."""
+        self.is_path_checked = False
+        """Whether a delivery to a silent client must be preceded by `check_path`."""
         self._tls = TlsSession(ssl_context) if ssl_context else None
         self._batcher = batcher
         self._unsent = b""
@@ -118,12 +129,18 @@ class Channel(asyncio.Protocol, abc.ABC):
         """Free the connection's resources. This is called exactly once."""
 
     @abc.abstractmethod
-    def record_acknowledgement(self) -> None:
-        """Note that the client's TCP has acknowledged a whole reply."""
-
-    @abc.abstractmethod
-    def is_reset_by_client(self) -> bool:
+    def is_reset_by_client(self, acknowledged_bytes: int) -> bool:
         """Return whether the client, and not its network, has sent the reset. It is called once."""
+
+    @property
+    def needs_path_check(self) -> bool:
+        is_checked = self.is_path_checked and not self.is_closing
+        return is_checked and self._measure_silence_s() > _MAX_UNCHECKED_SILENCE_S
+
+    @property
+    def was_path_working(self) -> bool:
+        """After a reset: whether it came so soon after the client's last packet as its own does."""
+        return self._measure_silence_s() < _MAX_UNCHECKED_SILENCE_S + _MAX_ACKNOWLEDGEMENT_DELAY_S
 
     @property
     def has_unacknowledged_reply(self) -> bool:
@@ -207,6 +224,15 @@ class Channel(asyncio.Protocol, abc.ABC):
                     message = f"the client read nothing for {WRITE_TIMEOUT_S:g} s"
                     raise ConnectionResetError(message) from None
 
+    async def check_path(self) -> None:
+        """Wait until the bytes written so far are acknowledged, which a failed network resets."""
+        get_time, delay_s = asyncio.get_running_loop().time, _CLOSING_POLL_DELAY_S
+        timeout_at = get_time() + _PATH_CHECK_TIMEOUT_S
+        while not self.is_closing and get_time() < timeout_at:
+            if self._read_tcp_info().acknowledged_bytes >= self.written_bytes:
+                return
+            await asyncio.sleep(delay_s := min(2 * delay_s, _MAX_PATH_POLL_DELAY_S))
+
     def watch_acknowledgement(self, handler: AcknowledgementHandler | None) -> None:
         """Call `handler` once the bytes written so far are acknowledged, or the connection ends."""
         if self._final_offset is not None:
@@ -289,8 +315,6 @@ class Channel(asyncio.Protocol, abc.ABC):
 
     def _finish_replies(self, offset: int, *, is_final: bool = False) -> None:
         while self._unacknowledged and (is_final or self._unacknowledged[0][0] <= offset):
-            if not is_final:
-                self.record_acknowledgement()
             if handler := self._unacknowledged.pop(0)[1]:
                 handler(offset)
             self._wake_writer()
@@ -304,11 +328,9 @@ class Channel(asyncio.Protocol, abc.ABC):
         if self._final_offset is None:
             self.is_closing, self._tls = True, None
             self._final_offset = self._read_tcp_info().acknowledged_bytes
-            if self._unacknowledged and self._final_offset >= self.written_bytes:
-                self.record_acknowledgement()
             if self._final_offset < self.written_bytes and (is_reset or self._take_reset_error()):
                 sent_bytes = self._count_sent_bytes()
-                if sent_bytes > self._final_offset and self.is_reset_by_client():
+                if sent_bytes > self._final_offset and self.is_reset_by_client(self._final_offset):
                     self._final_offset = sent_bytes
             if self._poll_timer:
                 self._poll_timer.cancel()
@@ -329,6 +351,12 @@ class Channel(asyncio.Protocol, abc.ABC):
         info = self.socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, size).ljust(size, b"\0")
         timeout_count, sent_bytes, repeated_bytes = _TCP_TRANSMISSIONS.unpack(info)
         return 0 if timeout_count else int(sent_bytes - repeated_bytes)
+
+    def _measure_silence_s(self) -> float:
+        """Return the time since the client's last packet other than a reset, less a round trip."""
+        info = self.socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_TIMES.size)
+        data_ms, acknowledgement_ms, round_trip_us = _TCP_TIMES.unpack(info)
+        return float(min(data_ms, acknowledgement_ms) / 1e3 - round_trip_us / 1e6)
 
     def _read_tcp_info(self) -> _TcpInfo:
         info = self.socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)

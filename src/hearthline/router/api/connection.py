@@ -112,8 +112,8 @@ class ClientConnection(Channel):
         self._gate = gate
         self._limit = limit
         self._serve_request = serve_request
-        self._last_call: tuple[str, float, bool] | None = None
-        """Its tenant, its start, and whether it came through the generated HAProxy."""
+        self._last_call: tuple[str, int, bool] | None = None
+        """Its tenant, its reply's offset, and whether it came through the generated HAProxy."""
         self._buffer = b""
         self._remaining_bytes = 0
         """The unread bytes of the latest body.
@@ -184,18 +184,15 @@ class ClientConnection(Channel):
         if self._gate.standby:
             self._gate.standby.release_channel(self)
 
-    def record_acknowledgement(self) -> None:
-        if self._last_call:
-            self._gate.resets.record_acknowledgement(self._last_call[0])
-
-    def is_reset_by_client(self) -> bool:
+    def is_reset_by_client(self, acknowledged_bytes: int) -> bool:
         """HAProxy closes each of its connections with a reset, and has no NAT before the router."""
         if not self._last_call or self._is_anonymous:
             return False
-        tenant, started_at, is_proxied = self._last_call
-        return is_proxied or self._gate.resets.record_reset(
-            tenant, started_at, self._gate.get_time()
-        )
+        tenant, reply_offset, is_proxied = self._last_call
+        # Users stop many streams, which leaves only a few tokens unacknowledged.
+        if not is_proxied and (self.has_unacknowledged_reply or acknowledged_bytes <= reply_offset):
+            self._gate.resets.record_reset(tenant, self._gate.get_time())
+        return is_proxied or (self.is_path_checked and self.was_path_working)
 
     def handle_timeout(self) -> None:
         if not self.call or self.call.reply:
@@ -246,7 +243,11 @@ class ClientConnection(Channel):
         call = self.call = self._gate.check_head(head)
         self._is_anonymous = call.tenant == ANONYMOUS
         self.timeout_at = (now := self._gate.get_time()) + INPUT_TIMEOUT_S
-        self._last_call = call.tenant, now, head.headers.get(b"via") == _HAPROXY_VIA
+        is_proxied = head.headers.get(b"via") == _HAPROXY_VIA
+        self._last_call = call.tenant, self.written_bytes, is_proxied
+        self.is_path_checked = not is_proxied and self._gate.resets.has_recent_reset(
+            call.tenant, now
+        )
         self._is_keep_alive = head.is_keep_alive
         self._remaining_bytes = _MAX_CHUNKED_BYTES if head.body_bytes is None else head.body_bytes
         if head.body_bytes is None:

@@ -424,6 +424,7 @@ async def _render_remainder(
 ) -> bytes:
     """Write the events that follow `cursor`, but return the last with the end, for one write."""
     attempt, events = outcome.attempt, outcome.events
+    await stream.check_path()
     if not (stream.has_output or cursor.token_count):  # The client has the events before `cursor`.
         stream.skip_tokens(estimate_output_tokens(events[: cursor.next_sequence]))
     cursor.token_count = 0  # An outcome has no count for each event.

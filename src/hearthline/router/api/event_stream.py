@@ -21,6 +21,7 @@ from hearthline.standby.table import SlotWriter
 
 KEEP_ALIVE_INTERVAL_S = 5.0
 
+_KEEP_ALIVE = b": keep-alive\n\n"
 _STREAM_HEADERS = {
     "Content-Type": "text/event-stream; charset=utf-8",
     "Cache-Control": "no-cache",
@@ -154,6 +155,12 @@ class EventStream:
             self._hold_backlog()
             await self._backlog_task
 
+    async def check_path(self) -> None:
+        """Precede output that comes all at once, if `Channel.needs_path_check`."""
+        if self._channel.needs_path_check:
+            self._write(_KEEP_ALIVE, is_comment=True)
+            await self._channel.check_path()
+
     def finish(self, frames: bytes) -> None:
         """End the body with `frames`. The caller must call `flush` before rendering them."""
         self.close()
@@ -230,7 +237,7 @@ class EventStream:
 
     def _send_keep_alive(self) -> None:
         if self._is_idle:
-            self._write(b": keep-alive\n\n", is_comment=True)
+            self._write(_KEEP_ALIVE, is_comment=True)
         self._schedule_keep_alive()
 
 

@@ -54,7 +54,12 @@ class ResponseWriter:
         headers, body, delivery = response.headers, response.body, response.delivery
         if body:
             headers |= {"Content-Type": "application/json", "Content-Length": str(len(body))}
-        self._write(self._encode_response(response.status, headers, body))
+        data = self._encode_response(response.status, headers, body)
+        if delivery and self.channel.needs_path_check:
+            self._write(data[:1])
+            await self.channel.check_path()
+            data = data[1:]
+        self._write(data)
         self.watch_delivery(delivery)
         await self.channel.wait_until_writable()
 

@@ -2,7 +2,7 @@
 
 Admission cannot know an answer's length, so the owner reserves further output while it is
 generated. Reservations only refuse new requests. A stop depends on `KnownCosts` alone.
-An answer without a stream runs to its end, and `DeliveryLimits` decides whether it is delivered.
+An answer without an open stream runs to its end, and `DeliveryLimits` decides on its delivery.
 """
 
 import asyncio
@@ -101,7 +101,7 @@ class RunningCosts:
         self._holder.report_running_costs(quota, costs)
 
     def _stop_requests(self, quota: Quota, excess_costs: list[_ExcessCost]) -> None:
-        """Stop each stream without which the known costs reach `quota`.
+        """Stop each open stream without which the known costs reach `quota`.
 
         A stopped stream is billed, so no router's decision changes another's. Any other request
         would be free, and routers that decide at once could together stop all of them.
@@ -112,6 +112,7 @@ class RunningCosts:
             if (
                 overdraft >= excess.output_cost
                 and request.state.policy.is_streamed
+                and _is_followed(request)
                 and _is_running(request)
                 and _predict_cost(request, 0.0) > reservation.cost_nano_usd
             ):
@@ -131,7 +132,8 @@ class RunningCosts:
             return None
 
         async def check_outcome() -> OutcomeSummary:
-            is_admitted = await self._deliveries.admit_outcome(
+            # An answer that nobody awaits may never be billed, so only its fetch can be admitted.
+            is_admitted = _is_awaited(request) and await self._deliveries.admit_outcome(
                 request.info, summary.compute_max_cost()
             )
             return replace(summary, is_withheld=not is_admitted)
@@ -164,17 +166,22 @@ def _is_running(request: OwnedRequest) -> bool:
     return request.state.phase is Phase.RUNNING and not request.state.failure
 
 
+def _is_followed(request: OwnedRequest) -> bool:
+    return request.state.policy.is_relayed and bool(request.readers.streams)
+
+
+def _is_awaited(request: OwnedRequest) -> bool:
+    """Return False for a closed stream, whose further output nobody may ever receive."""
+    return request.info.mode is Mode.BACKGROUND or bool(request.readers.waiters)
+
+
 def _can_be_withheld(request: OwnedRequest) -> bool:
     """A batch's line could not be fetched later, and a conversation must get each of its turns."""
-    policy, info = request.state.policy, request.info
-    is_followed = policy.is_relayed and request.readers.streams
-    return not (policy.is_streamed or is_followed or info.batch_id or info.is_turn)
+    return not (_is_followed(request) or request.info.batch_id or request.info.is_turn)
 
 
 def _will_be_billed(request: OwnedRequest) -> bool:
-    """Return False for a closed stream, whose further output nobody may ever receive."""
-    is_awaited = request.info.mode is Mode.BACKGROUND or bool(request.readers.waiters)
-    return _is_running(request) and is_awaited and not _can_be_withheld(request)
+    return _is_running(request) and _is_awaited(request) and not _can_be_withheld(request)
 
 
 def _compute_known_cost(request: OwnedRequest, summary: OutcomeSummary) -> int:
