@@ -1,17 +1,17 @@
 # K1662: A burst through idle metros exceeds a limit per minute
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 2
-
-**Issue:** A burst through metros in which a tenant was idle can use almost twice a limit per minute
 
 **Found by:** a review of the fixes to spend limits
 
 **Symptom:** A tenant that has used its limit through one metro is admitted again through each other one.
 
-**Cause:** A holder without a lease has its metro's share of the whole limit for about half a second, and the coordinator leases that share too.
+**Cause:** A holder without a lease had its metro's share of the whole limit for about half a second, and the coordinator leased that share too.
 
-**Why it remains:** Leaving those shares out of the leases would refuse a tenant that uses one metro far below its limit. Asking first would make requests wait for another metro.
+**Fix:** Such a holder has a tenth of that share, and further requests wait for its first lease. If no coordinator answers within 0.3 s, it has the whole share, as in a partition ([K910](K910.md)).
+
+**Cost:** A burst after two idle minutes waits for one round trip to the coordinator and about 0.1 s. The metros' first requests can still add a tenth to the limit.
 
 **Test:** `tests/simulator/test_fleet_limits.py::test_first_allowances_stay_within_a_limit_per_minute`

@@ -1,10 +1,10 @@
 # K1664: A burst gets retryable refusals below a small spend limit
 
-**Status:** open
+**Status:** partly fixed
 
 **Rank:** 2
 
-**Issue:** A burst that reserves over a tenth of what remains of a spend limit, or any burst in the last tenth, can get retryable 429s
+**Issue:** A burst that reserves over about half of what remains of a spend limit can get retryable 429s
 
 **Workaround:** Let the SDK retry, and set `max_tokens`
 
@@ -14,6 +14,8 @@
 
 **Cause:** Until its first lease, a metro has a tenth of the remainder divided by the number of metros. A small remainder admits one request at a time in each metro.
 
-**Why it remains:** A request never waits for another metro, so a holder can admit only what no other may.
+**Fix:** A request that only its holder's lease would refuse waits for the next leases, for at most half of its deadline and 0.4 s.
 
-**Test:** `tests/simulator/test_spend_conservation.py::test_burst_of_half_the_limit_is_admitted`
+**Why it remains:** Each lease is at most a third of the remainder, which bounds [K1663](K1663.md), and a refusal is due after a few renewals. A reservation is also higher than most costs.
+
+**Test:** `tests/simulator/test_spend_conservation.py::test_burst_below_the_limit_is_admitted`

@@ -2,6 +2,7 @@
 
 import asyncio
 import random
+from decimal import Decimal
 from types import SimpleNamespace
 from unittest.mock import Mock
 
@@ -9,6 +10,7 @@ import pytest
 from msgspec.structs import replace
 
 from hearthline.journal.sessions import Member
+from hearthline.ledger.pay import Terms, build_statements
 from hearthline.ledger.records import TICKS_PER_S, GpuHour, add_counts
 from hearthline.protocol.events import Chunk
 from hearthline.protocol.messages import Events, Finish, Report, Stopped, StopReason
@@ -192,6 +194,23 @@ async def test_availability_counts_once_and_is_unpaid_without_probes():
     totals = take_totals(*routers)
     assert totals["available_s"] == pytest.approx(clock.now - Clock.now, abs=0.2)
     assert totals["paid_s"] == 0
+
+
+@pytest.mark.parametrize("is_serving", [True, False])
+async def test_rate_pays_the_earlier_idle_time_of_a_gpu_that_passes_a_probe(is_serving):
+    """K1291."""
+    clock = Clock()
+    router = create_router(clock)
+    await sample_period(clock, [router], 500, is_serving=pytest.fail)
+    router.monitor.is_probing = True
+    await sample_period(clock, [router], 100, lambda: is_serving)
+    counts = {}
+    for delta in router.recorder.take_deltas().values():
+        for row in delta.gpus.values():
+            add_counts(counts, row.compute_totals())
+    terms = Terms(available_hour=Decimal(1))
+    (statement,) = build_statements("2027-01", "denver", {("home", 0): counts}, terms)
+    assert statement.paid_available_s == pytest.approx(600 * is_serving, abs=25 * is_serving)
 
 
 @pytest.mark.parametrize("share", [0, 0.25, 1])

@@ -22,7 +22,6 @@ from hearthline.router.metrics import Metrics
 from hearthline.router.rpc.methods import PeerUnavailableError
 from hearthline.runtime import Runtime
 from hearthline.testbed.simulator.objects import MemoryObjectStore
-from tests.support.expected_failures import expect_failure
 from tests.support.virtual_loop import VirtualLoop
 
 LOSS_BOUND_S = 30
@@ -145,12 +144,6 @@ def test_router_that_starts_in_an_outage_probes_until_it_has_the_rates(objects, 
     with asyncio.Runner(loop_factory=VirtualLoop) as runner:
         ledger = runner.run(run_router(objects, 20, is_killed=True))
     assert ledger.availability.is_probing is expected
-
-
-@expect_failure("K1291: idle time is not probed, and never paid, while it has no rate")
-def test_idle_time_is_probed_before_it_has_a_rate(objects):
-    with asyncio.Runner(loop_factory=VirtualLoop) as runner:
-        assert runner.run(run_router(objects, 20, is_killed=True)).availability.is_probing
 
 
 def test_stop_repeats_a_failed_write(objects):

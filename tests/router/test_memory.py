@@ -2,8 +2,8 @@
 
 import gc
 import itertools
+import resource
 import weakref
-from unittest.mock import Mock
 
 import pytest
 
@@ -20,7 +20,7 @@ MAX_SCANNED_COUNT = 150_000
 def create_collector(resident_sizes=None):
     """`resident_sizes` has the result of each measurement of the memory, in MiB."""
     collector, sizes = Collector(), iter(resident_sizes or itertools.repeat(100))
-    collector._process = Mock(memory_info=lambda: Mock(rss=next(sizes) << 20))
+    collector.measure_resident_bytes = lambda: next(sizes) << 20
     return collector
 
 
@@ -50,6 +50,20 @@ def test_few_cycles_are_collected_once_they_hold_much_memory(manual_collection):
         collector.collect_excess_garbage(0)
         results.append(reference() is None)
     assert results == [False, True, False, True]
+
+
+def test_collector_needs_no_free_descriptor(manual_collection):
+    """K2290."""
+    collector, limits = Collector(), resource.getrlimit(resource.RLIMIT_NOFILE)
+    reference = weakref.ref(Cycle())
+    for _ in range(250_000):
+        Cycle()
+    resource.setrlimit(resource.RLIMIT_NOFILE, (0, limits[1]))
+    try:
+        collector.collect_excess_garbage(0)
+    finally:
+        resource.setrlimit(resource.RLIMIT_NOFILE, limits)
+    assert reference() is None
 
 
 @pytest.fixture

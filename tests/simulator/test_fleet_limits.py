@@ -316,7 +316,6 @@ def test_partition_keeps_a_spend_limit():
     assert measure_share(fleet, "cents", send_load) <= 1.1
 
 
-@expect_failure("K1662: first allowances overlap the leases of a limit per minute")
 def test_first_allowances_stay_within_a_limit_per_minute():
     fleet = LimitedFleet(4)
 

@@ -332,9 +332,12 @@ def test_consecutive_requests_without_max_tokens_use_a_limit_below_one_reservati
     assert tenant.codes[SPEND_CODE] == 1
 
 
-@expect_failure("K1664: a burst gets retryable refusals below a small spend limit")
-def test_burst_of_half_the_limit_is_admitted():
-    tenant = SpendingTenant(1, limit_cents=180)
+@pytest.mark.parametrize(
+    "limit_cents",
+    [180, pytest.param(101, marks=expect_failure("K1664: a burst of most of a limit gets 429s"))],
+)
+def test_burst_below_the_limit_is_admitted(limit_cents):
+    tenant = SpendingTenant(1, limit_cents)
     assert tenant.run(tenant.send_burst) == 90
 
 

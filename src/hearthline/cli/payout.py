@@ -22,7 +22,7 @@ from hearthline.protocol.messages import MAX_GPU_COUNT
 from hearthline.router.admin.schema import PayoutReport
 from hearthline.router.catalogue import ModelList
 
-_UNPROBED_NOTE = "Idle time in which availability had no rate was not probed, and stays unpaid."
+_UNPROBED_NOTE = "A GPU's earlier idle time is paid once it has served, or has passed a probe."
 _F = TypeVar("_F", bound=Callable[..., None])
 
 

@@ -118,7 +118,8 @@ def _build_statement(
     for counts in gpus:
         add_counts(sums, counts)
     paid_gpu_count = min(len(gpus), terms.gpu_counts.get(node_id, 1) if terms else 1)
-    paid_ticks = sum(sorted((g.get("paid_ticks", 0) for g in gpus), reverse=True)[:paid_gpu_count])
+    ticks = sorted((_count_paid_ticks(each, terms) for each in gpus), reverse=True)
+    paid_ticks = sum(ticks[:paid_gpu_count])
     amounts = ["", "", ""]
     if terms and terms.has_rates:
         token_pay = _compute_token_pay(sums, terms).quantize(_MICRO_USD)
@@ -141,6 +142,13 @@ def _build_statement(
         sums["lost:reclaimed"],
         *amounts,
     )
+
+
+def _count_paid_ticks(counts: Counts, terms: Terms | None) -> int:
+    """The time before a rate was set counts once the GPU has served, or has passed a probe."""
+    paid_ticks = counts.get("paid_ticks", 0)
+    is_verified = paid_ticks and terms and terms.available_hour
+    return paid_ticks + (counts.get("unrated_ticks", 0) if is_verified else 0)
 
 
 def _compute_token_pay(counts: Counts, terms: Terms) -> Decimal:

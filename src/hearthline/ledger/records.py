@@ -22,6 +22,7 @@ Counts: TypeAlias = dict[str, int]
 | `prompt_tokens:MODEL`, `completion_tokens:MODEL` | As routers counted them                   |
 | `attempts`, `missed`, `late`, `lost:CAUSE`       | `missed` attempts were late, lost or both |
 | `busy_ticks`, `available_ticks`, `paid_ticks`    | The lengths of `GpuHour`'s intervals      |
+| `unrated_ticks`                                  | The length of `unrated` outside `paid`    |
 | `energy_j`                                       | The busy time at the claimed watts        |
 """
 Intervals: TypeAlias = list[int]
@@ -43,6 +44,8 @@ class GpuHour(msgspec.Struct, omit_defaults=True, gc=False):
     """
     watts: int = 0
     """The home's claim."""
+    unrated: Intervals = []
+    """The part of `unprobed` in which no probe ran, because availability had no rate."""
 
     def merge_row(self, other: "GpuHour") -> None:
         add_counts(self.counts, other.counts)
@@ -50,16 +53,26 @@ class GpuHour(msgspec.Struct, omit_defaults=True, gc=False):
         add_intervals(self.busy, other.busy)
         add_intervals(self.paid, other.paid)
         add_intervals(self.unprobed, other.unprobed)
+        add_intervals(self.unrated, other.unrated)
 
     def compute_totals(self) -> Counts:
         busy_ticks, available = measure_intervals(self.busy), self.paid.copy()
         add_intervals(available, self.unprobed)
-        return self.counts | {
-            "busy_ticks": busy_ticks,
-            "available_ticks": measure_intervals(available),
-            "paid_ticks": measure_intervals(self.paid),
-            "energy_j": busy_ticks * self.watts // TICKS_PER_S,
-        }
+        unrated_counts = {}
+        if self.unrated:
+            add_intervals(payable := self.paid.copy(), self.unrated)
+            unrated_ticks = measure_intervals(payable) - measure_intervals(self.paid)
+            unrated_counts = {"unrated_ticks": unrated_ticks}
+        return (
+            self.counts
+            | unrated_counts
+            | {
+                "busy_ticks": busy_ticks,
+                "available_ticks": measure_intervals(available),
+                "paid_ticks": measure_intervals(self.paid),
+                "energy_j": busy_ticks * self.watts // TICKS_PER_S,
+            }
+        )
 
 
 class Delta(msgspec.Struct, omit_defaults=True):

@@ -4,10 +4,10 @@ import asyncio
 import ctypes
 import gc
 import logging
+import mmap
+import os
 import time
 from collections.abc import Callable
-
-import psutil
 
 _INTERVAL_S = 0.5
 _MIN_OBJECT_COUNT = 200_000
@@ -36,9 +36,13 @@ async def manage_garbage(count_requests: Callable[[], int]) -> None:
 
 class Collector:
     def __init__(self) -> None:
-        self._process = psutil.Process()
+        self._statm_descriptor = os.open("/proc/self/statm", os.O_RDONLY)
+        """It stays open, because a router must outlast a lack of descriptors."""
         self._live_bytes = 0
         """The least resident memory since the last collection."""
+
+    def measure_resident_bytes(self) -> int:
+        return int(os.pread(self._statm_descriptor, 256, 0).split()[1]) * mmap.PAGESIZE
 
     def collect_excess_garbage(self, request_count: int) -> None:
         """Collect only if more objects or bytes have accumulated than `request_count` explains.
@@ -47,7 +51,7 @@ class Collector:
         starts whenever their number grows, which is when load rises, although only failures leave
         cycles. It also ignores the size of what a cycle holds.
         """
-        resident_bytes = self._process.memory_info().rss
+        resident_bytes = self.measure_resident_bytes()
         self._live_bytes = min(self._live_bytes, resident_bytes)
         max_bytes = max(
             _MIN_RESIDENT_BYTES + _BYTES_PER_REQUEST * request_count,
@@ -59,6 +63,6 @@ class Collector:
             object_count = gc.collect()
             # Otherwise freed memory stays resident, and each collection would raise the threshold.
             ctypes.CDLL(None).malloc_trim(0)
-            self._live_bytes = self._process.memory_info().rss
+            self._live_bytes = self.measure_resident_bytes()
             pause_ms = round(1000 * (time.monotonic() - started_at))
             _logger.info("garbage collected", extra={"objects": object_count, "pause_ms": pause_ms})

@@ -79,7 +79,9 @@ class AvailabilityMonitor:
             state = self._states.setdefault(key := (gpu.node.node_id, gpu.index), _ProbeState())
             if state.has_passed is not False and key not in failing_gpus:
                 duration_s = min(elapsed_s, now - gpu.node.opened_at)
-                self._recorder.record_availability(gpu, duration_s, is_paid=bool(state.has_passed))
+                self._recorder.record_availability(
+                    gpu, duration_s, is_paid=bool(state.has_passed), is_unrated=not self.is_probing
+                )
             if not self.is_probing or state.is_running:
                 continue
             state.is_due |= router.runtime.rng.random() < elapsed_s / PROBE_INTERVAL_S

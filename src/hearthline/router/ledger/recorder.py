@@ -94,7 +94,9 @@ class Recorder:
         if len(self._attempts) >= _BATCH_SIZE:
             self._add_batch()
 
-    def record_availability(self, gpu: Gpu, duration_s: float, *, is_paid: bool) -> None:
+    def record_availability(
+        self, gpu: Gpu, duration_s: float, *, is_paid: bool, is_unrated: bool = False
+    ) -> None:
         """Record that `gpu` was available for the last `duration_s`."""
         end = round(self._runtime.get_wall_time() * TICKS_PER_S)
         start = end - math.ceil(duration_s * TICKS_PER_S) - 1  # It overlaps the previous interval.
@@ -102,6 +104,8 @@ class Recorder:
             row, offset = self._get_row(gpu, hour), hour * TICKS_PER_HOUR
             interval = max(start - offset, 0), min(end - offset, TICKS_PER_HOUR)
             add_interval(row.paid if is_paid else row.unprobed, *interval)
+            if is_unrated:
+                add_interval(row.unrated, *interval)
 
     def record_streams(self, counts: dict[str, float]) -> None:
         """Call this once before `take_deltas`."""

@@ -7,5 +7,6 @@
 | Coordinator | One in the fleet, by the tenant's name      | `Coordinator`  |
 
 A request waits only for the holder, which decides from its leases and renews them afterwards.
+One that its lease would refuse below the limit waits briefly for the next.
 `hearthline.budget` divides each router's own resources.
 """

@@ -71,6 +71,8 @@ class Decision(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """How long the tenant's request rate will refuse every request."""
     reservation: Reservation | None = None
     """Set if a spend limit has admitted the request."""
+    is_lease_due: bool = False
+    """Whether only leases that are being renewed have caused `failure`."""
 
 
 class LeaseHolder:
@@ -122,13 +124,14 @@ class LeaseHolder:
             cost if unit is Unit.NANO_USD_PER_MONTH else charge.compute_amount(unit, output_tokens)
             for unit in (each.quota.unit for each in holdings)
         ]
-        failure, blocked_s, reservation = None, 0.0, None
+        failure, blocked_s, reservation, is_lease_due = None, 0.0, None, True
         for holding, (quota, limit), amount in zip(holdings, limits, amounts, strict=True):
             is_spend = isinstance(holding, SpendHolding)
             billed = self._quotas.get_reached_cost(quota, holding.month) if is_spend else 0
             holding.prepare_offer(limit, self._metro_count, billed, now)
             if refusal := self._check_holding(holding, limit, charge, amount, now):
                 holding.report.offered += amount
+                is_lease_due &= bool(refusal.retry_after_ms) and holding.is_lease_due(amount)
                 if not failure or (failure.retry_after_ms or math.inf) < (
                     refusal.retry_after_ms or math.inf
                 ):
@@ -145,7 +148,8 @@ class LeaseHolder:
                 holding.add_amount(amount, now)
         self._new_holdings |= {each.quota: each for each in holdings if each.needs_early_renewal}
         statuses = _build_statuses(holdings, limits, now)
-        return Decision(failure, output_tokens if means else 0, statuses, blocked_s, reservation)
+        output_tokens = output_tokens if means else 0
+        return Decision(failure, output_tokens, statuses, blocked_s, reservation, is_lease_due)
 
     def refund_request(self, charge: Charge, output_tokens: int) -> None:
         """Return a refused request's share of its rate limits."""

@@ -15,6 +15,11 @@ MAX_RENEWAL_INTERVAL_S = 2.0
 HOLDER_TIMEOUT_S = 5.0
 IDLE_TIMEOUT_S = 120.0
 
+FIRST_SHARE = 0.1
+"""The share of a limit that all metros together may use without a lease."""
+FIRST_LEASE_TIMEOUT_S = 0.3
+"""After this time without a lease, a metro may use its fraction of a whole limit per minute."""
+
 _FIRST_REPORTS_S = 0.5
 """The time in which other metros may be using their first allowances without having reported."""
 _BUCKET_SLACK_S = 1.5
@@ -121,6 +126,7 @@ class Holding:
 
     __slots__ = (
         "_balance",
+        "_deferred_amount",
         "_leased_at",
         "_limit",
         "_own_counter",
@@ -143,6 +149,8 @@ class Holding:
         self.is_renewing = False
         self._limit: float | None = None
         self._balance = self._used_since_lease = 0.0
+        self._deferred_amount = (math.inf, 0.0)
+        """The rest of a first allowance, and the time from which it is used without a lease."""
         self._own_counter = _create_counter(quota.unit) if quota.unit.is_requests else None
         """Makes a limit on requests exact within a metro, whatever a coordinator says."""
 
@@ -162,6 +170,10 @@ class Holding:
     def needs_early_renewal(self) -> bool:
         return self.lease.is_provisional
 
+    def is_lease_due(self, amount: float) -> bool:
+        """Return whether a renewal that starts at once will probably allow the refused `amount`."""
+        return self._deferred_amount[1] > 0
+
     def prepare_offer(self, limit: float, metro_count: int, billed: int, now: float) -> None:
         """Prepare the holding for a request under `limit`.
 
@@ -175,11 +187,18 @@ class Holding:
             if unit is Unit.REQUESTS_PER_S:
                 rate_per_s, threshold, amount, used = limit, 1.0, limit + 1, 0.0
             amount = min(amount, get_capacity(unit, limit) - used)
+            if unit is not Unit.REQUESTS_PER_S and metro_count > 1:
+                deferred_amount = max(0.0, amount - FIRST_SHARE * limit / metro_count)
+                self._deferred_amount = now + FIRST_LEASE_TIMEOUT_S, deferred_amount
+                amount -= deferred_amount
             output_tokens = self.lease.output_tokens
             self.lease = Lease(
                 amount, rate_per_s, threshold, used, 0, (0, 0), output_tokens, 0, True
             )
             self._balance, self._used_since_lease, self._refilled_at = amount, 0.0, now
+        if now >= self._deferred_amount[0]:
+            self._balance += self._deferred_amount[1]
+            self._deferred_amount = math.inf, 0.0
         refilled = self._balance + self.lease.rate_per_s * (now - self._refilled_at)
         self._balance, self._refilled_at = min(refilled, get_capacity(unit, limit)), now
 
@@ -233,7 +252,7 @@ class Holding:
 
     def set_lease(self, lease: Lease, now: float) -> None:
         self.lease, self._leased_at, self._refilled_at = lease, now, now
-        self._used_since_lease = self.report.used
+        self._used_since_lease, self._deferred_amount = self.report.used, (math.inf, 0.0)
         self._balance = lease.amount - self.report.used
 
 

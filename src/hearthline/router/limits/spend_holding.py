@@ -6,6 +6,7 @@ import msgspec
 
 from hearthline.router.limits.leases import (
     DEFAULT_OUTPUT_TOKENS,
+    FIRST_SHARE,
     Holding,
     Lease,
     Report,
@@ -17,7 +18,6 @@ from hearthline.router.limits.quotas import Quota
 LEASE_DURATION_S = 20.0
 """The time after a report for which its lease is usable."""
 
-_FIRST_SHARE = 0.1
 _NEAR_LIMIT_SHARE = 0.9
 """From this share of the limit on, a request reserves the highest count of its prompt."""
 _RISE_WEIGHT, _FALL_WEIGHT = 0.2, 0.05
@@ -30,7 +30,7 @@ def compute_first_allowances(limit: float, hint: int) -> float:
 
     A coordinator never leases this amount.
     """
-    return max(0, math.floor(_FIRST_SHARE * (limit - hint)))
+    return max(0, math.floor(FIRST_SHARE * (limit - hint)))
 
 
 class _Period(msgspec.Struct, gc=False):
@@ -84,6 +84,10 @@ class SpendHolding(Holding):
     def needs_early_renewal(self) -> bool:
         amount = self.lease.amount
         return self.lease.is_provisional or (amount > 0 and self._balance < amount / 2)
+
+    def is_lease_due(self, amount: float) -> bool:
+        is_below_limit = self.lease.used + self.report.used + amount <= (self._limit or 0)
+        return self.needs_early_renewal and is_below_limit
 
     def is_near_limit(self, limit: float) -> bool:
         return self.lease.used + self.report.used >= _NEAR_LIMIT_SHARE * limit

@@ -16,6 +16,7 @@ from hearthline.billing.spend import Reservation
 from hearthline.billing.usage import OutcomeSummary
 from hearthline.journal.records import Record, Work
 from hearthline.protocol.errors import Failure, RequestError
+from hearthline.protocol.parameters import TARGET_FIRST_TOKEN_S
 from hearthline.protocol.pki.credentials import hash_secret
 from hearthline.registry.state import KEY_ID_LENGTH
 from hearthline.router import failures
@@ -36,6 +37,8 @@ from hearthline.router.submission.repeats import Repeats
 
 _TIMEOUTS_S = (0.1, 0.04)
 """The timeouts of the holder and its standby. Together they are below `TARGET_BUSY_REPLY_S`."""
+_LEASE_POLL_INTERVAL_S = 0.08
+"""For a request that needs the next lease. Its whole wait can exceed `FIRST_LEASE_TIMEOUT_S`."""
 _MAX_BLOCK_S = 0.2
 _MAX_STATUS_COUNT = 20_000
 _COST_TIMEOUT_S = 2.0
@@ -123,6 +126,9 @@ class TenantLimits:
             return await submit(submission)
         max_output_tokens = submission.prompt.features.limit_tokens(1 << 31)
         address, decision = await self._request_decision(charge, max_output_tokens)
+        while decision.failure and decision.is_lease_due and self._can_wait(submission):
+            await asyncio.sleep(_LEASE_POLL_INTERVAL_S)
+            address, decision = await self._request_decision(charge, max_output_tokens)
         if not charge.is_batch:
             self._remember_decision(submission, decision)
         if decision.failure:
@@ -142,6 +148,12 @@ class TenantLimits:
         if handle.is_repeat:
             self._start_refund(address, charge, decision)
         return handle
+
+    def _can_wait(self, submission: Submission) -> bool:
+        """Return whether most of the time for its first token, and for a refusal, still remains."""
+        waited_s = submission.waited_s + self._runtime.get_time() - submission.received_at
+        deadline_s = min(TARGET_FIRST_TOKEN_S, (submission.deadline_ms or math.inf) / 1000)
+        return not submission.batch_id and waited_s + _LEASE_POLL_INTERVAL_S < deadline_s / 2
 
     def _build_charge(self, submission: Submission) -> Charge:
         dependencies, key_hash = self._dependencies, submission.key.key_hash
