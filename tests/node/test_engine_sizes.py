@@ -18,7 +18,7 @@ from hearthline.node.engines.adapters import create_adapter
 from hearthline.node.engines.generic import CacheSettings
 from hearthline.node.watchdog import managed_engine
 from hearthline.node.watchdog.enforcer import CACHE_RESTART_DELAYS_S
-from hearthline.protocol.messages import Decline, Pull, StopReason
+from hearthline.protocol.messages import Decline, Priority, Pull, StopReason
 from hearthline.runtime import Runtime
 from tests.support.engine_calls import encode_response, serve_script
 from tests.support.node import (
@@ -178,6 +178,26 @@ async def test_request_needs_space_in_the_kv_cache_beside_streams_and_holds(home
     home.engine.calls[0].finish()
     await sleep(0.1)
     assert isinstance(home.router.reserve(16_000), Pull)
+
+
+@with_home(engine_keys=SMALL_CACHE)
+async def test_new_work_leaves_the_kv_cache_to_a_moved_request_that_waits(home):
+    """K2100."""
+    for _ in range(2):
+        await start_stream(home, 1500)
+    assert isinstance(home.router.reserve(14_000, priority=Priority.ACCEPTED), Decline)
+    await sleep(0.8)
+    assert isinstance(home.router.reserve(1000), Decline)
+    await sleep(0.3)
+    assert isinstance(home.router.reserve(1000), Pull)
+
+
+@with_home(engine_keys=SMALL_CACHE)
+async def test_small_request_passes_a_moved_one_that_waits_for_a_large_stream(home):
+    await start_stream(home, 6000)
+    assert isinstance(home.router.reserve(14_000, priority=Priority.ACCEPTED), Decline)
+    assert isinstance(home.router.reserve(4000), Decline)
+    assert isinstance(home.router.reserve(1000), Pull)
 
 
 @with_home(engine_keys=SMALL_CACHE)

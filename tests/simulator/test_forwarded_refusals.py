@@ -26,12 +26,12 @@ from tests.support.simulator import create_cluster, run_requests
 
 @pytest.mark.parametrize("seed", range(3))
 @pytest.mark.parametrize(
-    ("rtt_ms", "expected_count"), [(0, 2), (250, 2), (400, 1), (535, 1), (550, 1)]
+    ("rtt_ms", "expected_count"), [(0, 2), (250, 2), (400, 1), (530, 1), (550, 1), (620, 1)]
 )
 def test_second_metro_is_asked_only_if_it_can_answer_in_time(rtt_ms, expected_count, seed):
     """The metros are 60 ms apart. A router counts as silent after 600 to 800 ms, by its ticks."""
     [call], refusal_count = submit_to_busy_metros(rtt_ms, seed=seed)
-    assert call.http_status == 429 or (60 + rtt_ms >= 600 and call.http_status == 503)
+    assert call.http_status == 429
     assert refusal_count == expected_count
     assert call.ended_at - call.started_at <= 0.8
 

@@ -4,6 +4,7 @@ import asyncio
 
 import pytest
 
+from hearthline.journal.requests import RequestJournal
 from hearthline.protocol.messages import UNCLAIMED_TIMEOUT_S
 from hearthline.store import keys
 from hearthline.testbed.scenario import Metro
@@ -170,6 +171,27 @@ def test_retry_without_a_key_does_not_overlap_a_lost_forward():
         await retry
 
     cluster.scheduler.run(retry_lost_forward())
+
+
+@pytest.mark.parametrize("fault", ["kill", "pause"])
+@pytest.mark.parametrize("key", [None, "key"])
+def test_uncommitted_grant_stops_soon_after_its_router_has_failed(monkeypatch, key, fault):
+    """K1607."""
+    cluster = create_cluster()
+    owner_id = next(iter(cluster.routers))
+    monkeypatch.setattr(RequestJournal, "create_request", lambda *_, **__: asyncio.sleep(60))
+
+    async def fail_owner():
+        await cluster.wait_until_ready()
+        call = asyncio.create_task(submit_request(cluster, owner_id, 3000, idempotency_key=key))
+        while not list_busy_homes(cluster):
+            await asyncio.sleep(0.01)
+        await getattr(cluster, fault)("router", owner_id)
+        await asyncio.sleep(4.2)
+        call.cancel()
+        return list_busy_homes(cluster)
+
+    assert not cluster.scheduler.run(fail_owner())
 
 
 def test_attempts_never_overlap_if_a_home_is_cut_off():

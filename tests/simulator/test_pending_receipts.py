@@ -12,7 +12,7 @@ from tests.support.simulation.bills import (
     TOKEN_COUNT,
 )
 from tests.support.simulation.receipts import bill_delivery_during_outage
-from tests.support.simulator import create_cluster, make_call, submit_request
+from tests.support.simulator import METRO, create_cluster, make_call, submit_request
 
 
 def test_drain_waits_for_pending_receipts(monkeypatch):
@@ -23,18 +23,26 @@ def test_drain_waits_for_pending_receipts(monkeypatch):
     assert bill_delivery_during_outage(monkeypatch, OWNER_ROUTER, drain_router) == TOKEN_COUNT
 
 
-@expect_failure("K1603: only the router's memory has the receipt")
 def test_drained_router_exits_during_a_journal_outage(monkeypatch):
+    """K1603."""
     exits = []
 
     async def drain_router(cluster):
-        simulated = cluster.routers[OWNER_ROUTER]
-        drain = simulated.process.start_task(simulated.router.drain(lambda: False))
-        await asyncio.sleep(30)
-        exits.append(drain.done())
+        await cluster.drain("router", OWNER_ROUTER)
+        await asyncio.sleep(20)
+        exits.append(cluster.routers[OWNER_ROUTER].process.has_exited)
 
     billed_count = bill_delivery_during_outage(monkeypatch, OWNER_ROUTER, drain_router)
     assert (billed_count, exits) == (TOKEN_COUNT, [True])
+
+
+def test_routers_that_drain_together_keep_their_receipts(monkeypatch):
+    async def drain_routers(cluster):
+        router_ids = cluster.plan.metros[METRO].router_ids
+        await asyncio.gather(*(cluster.drain("router", each) for each in router_ids))
+        await asyncio.sleep(20)
+
+    assert bill_delivery_during_outage(monkeypatch, OWNER_ROUTER, drain_routers) == TOKEN_COUNT
 
 
 @pytest.mark.parametrize("delay_s", [0.3, 5], ids=["during_first_try", "after_refusal"])

@@ -49,8 +49,13 @@ def test_forwarded_refusal_takes_at_most_800_ms():
     assert max(call.ended_at - call.started_at for call in calls) <= 0.8
 
 
-@pytest.mark.parametrize(("read_s", "is_background"), [(0.9, False), (3, True)])
-def test_idle_fleet_is_not_busy_after_a_slow_read_of_a_history(monkeypatch, read_s, is_background):
+@pytest.mark.parametrize(
+    ("read_s", "is_background", "expected_code"),
+    [(0.9, False, "router_stalled"), (3, True, None), (11, True, "router_stalled")],
+)
+def test_idle_fleet_is_not_busy_after_a_slow_read_of_a_history(
+    monkeypatch, read_s, is_background, expected_code
+):
     cluster = create_cluster()
     service = cluster.routers[OWNER_ROUTER].router.service
     submit_now = service.submit
@@ -63,7 +68,7 @@ def test_idle_fleet_is_not_busy_after_a_slow_read_of_a_history(monkeypatch, read
         return (await submit(cluster, OWNER_ROUTER, is_background=is_background)).calls[0]
 
     monkeypatch.setattr(service, "submit", submit_after_slow_read)
-    assert cluster.scheduler.run(submit_turn()).error_code == "router_stalled"
+    assert cluster.scheduler.run(submit_turn()).error_code == expected_code
 
 
 @expect_failure_if("is_paused", "K47: a router without CPU time sends nothing")

@@ -1,6 +1,7 @@
 """A router's components, without its sockets. The simulator runs this class."""
 
 import asyncio
+import contextlib
 from collections.abc import Callable
 
 from msgspec.structs import replace
@@ -133,12 +134,15 @@ class Router:
         ):
             await asyncio.sleep(TICK_INTERVAL_S / 4)
         self.readiness.enter_phase(RouterPhase.DRAINING)
-        while (
-            close_idle_connections()
-            or self._has_clients()
-            or self.ingress.resolver.receipts.has_pending_receipts
-        ) and get_time() < timeout_at:
-            await asyncio.sleep(TICK_INTERVAL_S / 4)
+        receipts = self.ingress.resolver.receipts
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(timeout_at - get_time()):
+                while (has_calls := close_idle_connections() or self._has_clients()) or (
+                    receipts.has_unshared_receipts
+                ):
+                    if not has_calls:
+                        await receipts.share_receipts()
+                    await asyncio.sleep(TICK_INTERVAL_S / 4)
 
     def _has_clients(self) -> bool:
         call_count = self.ingress.resolver.active_count + self.ingress.metros.submission_count

@@ -12,6 +12,8 @@
 
 from http import HTTPStatus
 
+from msgspec.structs import replace
+
 from hearthline.protocol.errors import Failure, RequestError
 from hearthline.protocol.parameters import TARGET_FIRST_TOKEN_S
 from hearthline.router import failures
@@ -20,6 +22,9 @@ from hearthline.router.limits.tenant_limits import TenantLimits
 from hearthline.router.requests.dependencies import Dependencies
 from hearthline.router.requests.interfaces import RequestHandle, Submission
 from hearthline.router.submission.local import LocalSubmitter
+
+_SLOW_READ_S = 0.4
+"""After shorter reads, a request can still be placed or refused within the target."""
 
 
 class Submitter:
@@ -74,6 +79,8 @@ class Submitter:
         """Return a handle of the acknowledged request, or of the one that it repeats."""
         self._readiness.submitted_at = submission.received_at
         await self._batcher.end_step()
+        if (age_s := self._get_time() - submission.received_at) > _SLOW_READ_S:
+            submission = self._exclude_reads(submission, age_s)
         submit = self._forwarder.submit if self._forwarder.is_active else self._local.submit
         try:
             if not self._limits.is_limited(submission.tenant):
@@ -85,6 +92,21 @@ class Submitter:
                 raise
         self._metrics.record_reply(failures.REPEAT_OVERDUE)
         raise failures.create_client_error(failures.REPEAT_OVERDUE, self._add_jitter)
+
+    def _exclude_reads(self, submission: Submission, age_s: float) -> Submission:
+        """Give a search its time after slow reads of earlier turns, if the deadline allows that."""
+        received_at, deadline_ms = submission.received_at, submission.deadline_ms
+        has_time = submission.get_deadline_s() > age_s + TARGET_FIRST_TOKEN_S
+        has_stalled = self._loop_lag.has_stalled_since(received_at, received_at + age_s)
+        if submission.is_flex or has_stalled or not has_time:
+            return submission
+        read_ms = round(1000 * (age_s - _SLOW_READ_S / 2))
+        return replace(
+            submission,
+            received_at=received_at + read_ms / 1000,
+            deadline_ms=deadline_ms and deadline_ms - read_ms,
+            history_ms=submission.history_ms + read_ms,
+        )
 
     def _is_late_key_refusal(self, submission: Submission, failure: Failure) -> bool:
         """Return whether a slow lookup of the idempotency key has made the refusal `failure` late.

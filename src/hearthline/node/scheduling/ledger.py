@@ -43,6 +43,8 @@ LATE_GRANT_S = 35.0
 _GRANT_TOLERANCE_S = 0.1
 """A rejection costs the router about this long, so a smaller overrun is accepted."""
 _GRANT_DELAY_LIFETIME_S = 60.0
+_MOVE_LIFETIME_S = 1.0
+"""How long a moved request that lacks KV cache keeps its turn. Its router asks again sooner."""
 
 Route: TypeAlias = tuple[Link, int]
 """A link and a handle on it."""
@@ -80,6 +82,8 @@ class SlotLedger:
         self._queue: list[Reservation] = []
         self._grant_delays: dict[Link, tuple[float, float]] = {}
         """The delay and the time of each link's latest grant for waiting work."""
+        self._waiting_moves: dict[Gpu, tuple[Job, float]] = {}
+        """Each GPU's largest moved request that lacks KV cache, and when that record expires."""
 
     def get_allowed_slots(self, now: float) -> list[int]:
         """Return each GPU's limit, given the interactive work of the other GPUs."""
@@ -125,6 +129,8 @@ class SlotLedger:
         self._expire_holds(now)
         if pull := self._try_pull(reservation, now):
             return pull
+        if message.priority is Priority.ACCEPTED:
+            self._record_waiting_move(gpu, job, now)
         states = self.get_states(now)
         allowed_slots = states[gpu.index].allowed_slots
         is_queued = (allowed_slots > 0 or job.is_flex) and self._try_enqueue(reservation, now)
@@ -222,7 +228,10 @@ class SlotLedger:
         reservation.hold_wait_until = self._compute_hold_wait_end(reservation, now)
         if not self._has_capacity(reservation, now):
             return None
-        if _is_waiting_work(reservation) and self._awaits_late_grant(reservation, now):
+        if _is_waiting_work(reservation):
+            if self._awaits_late_grant(reservation, now):
+                return None
+        elif self._delays_waiting_move(gpu, job, now):
             return None
         if message.max_backlog_ms is not None:
             backlog_s = gpu.scheduler.predict_backlog_s(now, includes_holds=True) + job.prefill_s
@@ -249,6 +258,28 @@ class SlotLedger:
             states,
             preempts_flex=displaces_flex and not job.is_flex,
         )
+
+    def _list_interactive_jobs(self, gpu: Gpu) -> list[Job]:
+        jobs = [*gpu.jobs, *(hold.job for hold in self._holds if hold.gpu is gpu)]
+        return [job for job in jobs if not job.is_flex]
+
+    def _record_waiting_move(self, gpu: Gpu, job: Job, now: float) -> None:
+        earlier, expires_at = self._waiting_moves.get(gpu, (job, now))
+        is_largest = now >= expires_at or job.prompt_tokens >= earlier.prompt_tokens
+        if is_largest and not gpu.has_memory([job, *self._list_interactive_jobs(gpu)]):
+            self._waiting_moves[gpu] = job, now + _MOVE_LIFETIME_S
+
+    def _delays_waiting_move(self, gpu: Gpu, job: Job, now: float) -> bool:
+        """Return whether the new `job` would take KV cache that a moved request waits for.
+
+        It does not while much larger jobs exclude that request by themselves.
+        """
+        moved, expires_at = self._waiting_moves.get(gpu, (job, now))
+        if now >= expires_at:
+            return False
+        others = self._list_interactive_jobs(gpu)
+        larger = [each for each in others if each.prompt_tokens > 2 * job.prompt_tokens]
+        return gpu.has_memory([moved, *larger]) and not gpu.has_memory([moved, job, *others])
 
     def _awaits_late_grant(self, reservation: Reservation, now: float) -> bool:
         """Return whether its router still commits waiting work whose hold on the GPU has ended."""

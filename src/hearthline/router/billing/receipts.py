@@ -1,12 +1,16 @@
 """Takes each `Receipt` of this router's clients to the journal of its request's metro.
 
 A receipt is sent after the write to the client, so one that dies with this process bills nothing.
+A draining router gives those that no journal takes to another router of its metro.
 """
 
 import asyncio
+import contextlib
 import logging
 from collections.abc import Awaitable, Callable
 from http import HTTPStatus
+
+import msgspec
 
 from hearthline.billing.usage import Delivery, OutcomeSummary
 from hearthline.journal.outcomes import MAX_OPEN_BILL_S
@@ -17,7 +21,10 @@ from hearthline.registry.key_proofs import KeyProof
 from hearthline.router import failures
 from hearthline.router.billing.writer import MAX_PENDING_RECEIPTS, DeliveryWriter
 from hearthline.router.requests.dependencies import Dependencies
+from hearthline.router.rpc.methods import Method, PeerUnavailableError
+from hearthline.router.rpc.peers import Peers
 from hearthline.router.rpc.queries import Operation, Query, build_continuation
+from hearthline.store.scans import PAGE_SIZE
 
 _COMMIT_TIMEOUT_S = 1.5
 _MIN_RETRY_DELAY_S = 0.25
@@ -25,11 +32,23 @@ _MAX_RETRY_DELAY_S = 5.0
 _logger = logging.getLogger(__name__)
 
 
+class _Page(msgspec.Struct, frozen=True):
+    """Pending receipts: this metro's as in `DeliveryWriter`, and the queries to other metros."""
+
+    deliveries: dict[str, Delivery] = {}
+    unstored_ids: list[str] = []
+    queries: list[Query] = []
+
+
+_TAKE_RECEIPTS = Method[_Page, None]("take_receipts", _Page, None)
+
+
 class ReceiptSender:
     def __init__(
         self,
         metro: str,
         dependencies: Dependencies,
+        peers: Peers,
         resolve_query: Callable[[Query], Awaitable[None]],
     ) -> None:
         self._metro = metro
@@ -37,17 +56,37 @@ class ReceiptSender:
         self._readiness = dependencies.readiness
         self._resolve_query = resolve_query
         self._writer = DeliveryWriter(dependencies.journal, dependencies.membership, self._runtime)
-        self._queries: dict[asyncio.Task[None], str] = {}
-        """The request ID of each receipt that is being sent to another metro."""
+        self._membership = dependencies.membership
+        self._peers = peers
+        self._queries: dict[asyncio.Task[None], Query] = {}
+        """The receipts that are being sent to other metros."""
+        self._handed_pages: list[_Page] = []
+        """What another router has last taken."""
         self._recounter = dependencies.recounter
         dependencies.late_count_listeners.append(self._send_late_count)
+        peers.register_handler(_TAKE_RECEIPTS, self._take_receipts)
 
     @property
-    def has_pending_receipts(self) -> bool:
-        return bool(self._queries or self._writer.task or self._recounter.pending_bytes)
+    def has_unshared_receipts(self) -> bool:
+        """Whether an exit now would lose a receipt."""
+        pages = self._list_pages()
+        return bool(self._recounter.pending_bytes or (pages and pages != self._handed_pages))
 
     def list_pending_ids(self) -> list[str]:
-        return [*self._queries.values(), *self._writer.list_pending_ids()]
+        request_ids = (query.request_id for query in self._queries.values())
+        return [*request_ids, *self._writer.list_pending_ids()]
+
+    async def share_receipts(self) -> None:
+        """Give another router the receipts that do not commit soon. Both then repeat them."""
+        await self.wait_for_receipts(_COMMIT_TIMEOUT_S)
+        own_address, pages = self._membership.member.link_address, self._list_pages()
+        addresses = {each.link_address for each in self._membership.members.values()}
+        for address in sorted(addresses - {own_address}) if pages != self._handed_pages else ():
+            with contextlib.suppress(PeerUnavailableError):
+                for page in pages:
+                    await self._peers.call(address, _TAKE_RECEIPTS, page)
+                self._handed_pages = pages
+                return
 
     def send_receipt(self, info: RequestInfo, receipt: Receipt, key: KeyProof) -> None:
         if self._readiness.is_stopping and not receipt.is_complete:
@@ -58,9 +97,7 @@ class ReceiptSender:
         elif len(self._queries) >= MAX_PENDING_RECEIPTS:
             _logger.warning("a delivery is not billed", extra={"request_id": request_id})
         else:
-            query = build_continuation(Operation.RECORD_RECEIPT, info, key, receipt)
-            self._queries[task := self._runtime.spawn_task(self._repeat_query(query))] = request_id
-            task.add_done_callback(self._queries.pop)
+            self._start_query(build_continuation(Operation.RECORD_RECEIPT, info, key, receipt))
 
     async def commit_receipt(self, request_id: str, receipt: Receipt) -> None:
         """Write another metro's receipt. After a 503 both repeat it, because either may exit."""
@@ -78,6 +115,28 @@ class ReceiptSender:
     async def wait_for_receipts(self, timeout_s: float) -> None:
         if tasks := [task for task in (*self._queries, self._writer.task) if task]:
             await asyncio.wait(tasks, timeout=timeout_s)
+
+    def _list_pages(self) -> list[_Page]:
+        pages = [_Page(*batch) for batch in self._writer.list_pending_batches()]
+        queries = list(self._queries.values())
+        starts = range(0, len(queries), PAGE_SIZE)
+        return pages + [_Page(queries=queries[start : start + PAGE_SIZE]) for start in starts]
+
+    async def _take_receipts(self, page: _Page) -> None:
+        """Decline if this router is leaving too, or needs its space for its own receipts."""
+        is_half_full = self._writer.is_half_full or 2 * len(self._queries) >= MAX_PENDING_RECEIPTS
+        if self._readiness.is_withdrawn or is_half_full:
+            raise PeerUnavailableError
+        unstored_ids = set(page.unstored_ids)
+        for request_id, delivery in page.deliveries.items():
+            has_text = request_id in unstored_ids
+            self._writer.add_delivery(request_id, delivery, has_unstored_text=has_text)
+        for query in page.queries:
+            self._start_query(query)
+
+    def _start_query(self, query: Query) -> None:
+        self._queries[task := self._runtime.spawn_task(self._repeat_query(query))] = query
+        task.add_done_callback(self._queries.pop)
 
     def _send_late_count(self, count: asyncio.Task[OutcomeSummary]) -> None:
         if not (count.cancelled() or count.exception()):

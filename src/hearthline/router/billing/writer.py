@@ -41,8 +41,16 @@ class DeliveryWriter:
         """The first one takes no receipt while `_is_sending`."""
         self._is_sending = False
 
+    @property
+    def is_half_full(self) -> bool:
+        return 2 * len(self._batches) * PAGE_SIZE >= MAX_PENDING_RECEIPTS
+
     def list_pending_ids(self) -> list[str]:
         return list({request_id: None for each in self._batches for request_id in each.deliveries})
+
+    def list_pending_batches(self) -> list[tuple[dict[str, Delivery], list[str]]]:
+        """Return each batch's deliveries, and the IDs of those that have unstored text."""
+        return [(dict(each.deliveries), list(each.unstored_ids)) for each in self._batches]
 
     def add_receipt(self, request_id: str, receipt: Receipt) -> asyncio.Event:
         """Return the event that is set by the commit of `receipt`."""

@@ -13,7 +13,7 @@ from collections.abc import Sequence
 
 from hearthline.journal.records import LARGE_WORK_BYTES, Record
 from hearthline.journal.requests import OwnershipLostError, VersionedRecord
-from hearthline.protocol.messages import MAX_UNCLAIMED_COUNT
+from hearthline.protocol.messages import MAX_UNCLAIMED_COUNT, Cancel
 from hearthline.protocol.request_ids import parse_metro
 from hearthline.router.failover.attempt_hold import hold_attempt
 from hearthline.router.failover.byte_limiter import ByteLimiter
@@ -154,6 +154,10 @@ class Recovery:
                 is_own = found.record.owner == self._membership.session_id
                 if not is_own or self._is_orphan(found):
                     await self.take_over_request(found, needs_node=True)
+            node = self._fleet.nodes.get(node_id)
+            if not found and node and self._membership.is_session_certain:
+                # The request has ended, or its first grant has no commit and so no client.
+                node.link.send(Cancel(node.allocate_handle(), request_id, 1, revision=0))
         await asyncio.sleep(_UNCLAIMED_RETRY_DELAY_S)
         self._unclaimed_ids[node_id].discard(request_id)
 

@@ -115,7 +115,7 @@ class Resolver:
             self._journal.owed_turns,
             conversation_objects,
         )
-        self.receipts = ReceiptSender(metro, dependencies, self._resolve_receipt)
+        self.receipts = ReceiptSender(metro, dependencies, peers, self._resolve_receipt)
 
     async def resolve_query(
         self, query: Query, sink: Sink | None = None, *, is_new_call: bool = True

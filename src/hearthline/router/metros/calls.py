@@ -11,6 +11,7 @@ One `SUBMIT` call carries a new request from its submission to its outcome:
 | `SubmissionEnd`    | Last                                                                    |
 """
 
+import copy
 from typing import TypeAlias
 
 import msgspec
@@ -94,7 +95,8 @@ class Confirmation(_Fields, frozen=True, tag=2):
 class RepeatNotice(_Fields, frozen=True, tag=4):
     """Tells the forwarder that its submission may be a repeat, whose answer can take longer.
 
-    A repeat has no deadline, and an old one needs up to five reads of the object store.
+    A repeat has no deadline, and an old one needs up to five reads of the object store. It is also
+    sent before a slow election, if the request's deadline allows that.
     """
 
 
@@ -117,3 +119,6 @@ SUBMIT = StreamMethod[ForwardedSubmission, SubmissionItem, SubmissionResponse](
     is_urgent=True,
     is_fleet_wide=True,
 )
+SUBMIT_OVER_LONG_LINK = copy.copy(SUBMIT)
+"""For a round trip that could be taken for silence, and that leaves no time for another router."""
+SUBMIT_OVER_LONG_LINK.is_urgent = False

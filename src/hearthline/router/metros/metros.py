@@ -17,6 +17,7 @@ from hearthline.router import failures
 from hearthline.router.metros.calls import (
     GET_STATUS,
     SUBMIT,
+    SUBMIT_OVER_LONG_LINK,
     ForwardedSubmission,
     GpuLimits,
     RouterReport,
@@ -50,6 +51,7 @@ _MAX_CLOCK_DRIFT = 0.001
 """Limit on the relative rate of two monotonic clocks."""
 _MAX_QUIET_S = 0.1
 """A router that is quiet for longer after a call gets no new work while another is answering."""
+_LONG_RTT_S = 0.45
 _MAX_REPLY_DELAY_S = 0.3
 """One reply that was lost, or read after a stall, must leave the next requests time to search."""
 
@@ -294,8 +296,9 @@ class RemoteMetros:
                 route=Route(submission.route.digest, submission.route.metro),
             )
             forwarded = ForwardedSubmission(submission, router.clock_id or 0, has_alternative)
+            method = SUBMIT_OVER_LONG_LINK if router.round_trip_s > _LONG_RTT_S else SUBMIT
             response = await self._peers.call_stream(
-                router.address, SUBMIT, forwarded, receive_item, metro=router.metro
+                router.address, method, forwarded, receive_item, metro=router.metro
             )
         except PeerUnavailableError:
             if not has_answer:

@@ -88,6 +88,10 @@ class Submission(msgspec.Struct, frozen=True):
     def policy(self) -> RequestPolicy:
         return get_policy(self, is_keyed=self.idempotency_key is not None)
 
+    def get_deadline_s(self) -> float:
+        """Return the client's deadline, or else the least default one."""
+        return self.deadline_ms / 1000 if self.deadline_ms else self.policy.deadline_s
+
     @property
     def byte_count(self) -> int:
         """The size of what a router holds, and the journal stores, until the outcome."""

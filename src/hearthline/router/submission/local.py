@@ -8,10 +8,12 @@ from msgspec.structs import replace
 from hearthline.claims.records import Vote
 from hearthline.protocol.engine_request import check_extra_fields
 from hearthline.protocol.errors import Failure, RequestError
+from hearthline.protocol.parameters import TARGET_FIRST_TOKEN_S
 from hearthline.router import failures
 from hearthline.router.admission.control import check_context
 from hearthline.router.capabilities import check_capabilities
 from hearthline.router.catalogue import Catalogue
+from hearthline.router.claims.collector import ELECTION_TIMEOUT_S
 from hearthline.router.claims.creation import NewClaim
 from hearthline.router.lookup.reader import RequestReader
 from hearthline.router.placement.demand import MAX_SEARCH_S
@@ -26,6 +28,8 @@ _MAX_CLAIM_COUNT = 3
 """A submission may have to replace both an expired winner and this metro's cancelled loser."""
 _ELECTION_MARGIN = 1.5
 """A factor for an election's expected time, which allows for its variance and for the commit."""
+_SLOW_ELECTION_S = 0.2
+_LONG_DEADLINE_S = TARGET_FIRST_TOKEN_S + ELECTION_TIMEOUT_S
 _MIN_SEARCH_S = 0.15
 _MIN_OUTAGE_S = 0.5
 _OUTAGE_RETRY_RANGE_S = (2.0, 3.0)
@@ -58,7 +62,7 @@ class LocalSubmitter:
     ) -> LocalHandle:
         """Return once the request is committed or found to be a repeat, or raise its refusal.
 
-        `handle_repeat` is called as soon as its key is known to have a claim.
+        `handle_repeat` is called as soon as its key is known to have a claim, or a slow election.
         """
         self._readiness.submitted_at = submission.received_at
         if submission.idempotency_key is not None:
@@ -105,7 +109,11 @@ class LocalSubmitter:
         # A forwarder extends its timeout for a key that has had a claim.
         has_timeout = submission.is_forwarded and not (submission.is_flex or replaced_ids)
         election_s = _ELECTION_MARGIN * claim.estimate_election_s() if has_timeout else 0.0
-        request = self._admit_request(submission, claim, election_s)
+        # It also extends that timeout for a slow election that the client's deadline allows.
+        is_extended = (
+            election_s > _SLOW_ELECTION_S and submission.get_deadline_s() >= _LONG_DEADLINE_S
+        )
+        request = self._admit_request(submission, claim, 0.0 if is_extended else election_s)
         refusal = request if isinstance(request, Failure) else None
         lookup = self.repeats.start_lookup(submission, claim.key_hash, refusal)
         try:
@@ -129,6 +137,8 @@ class LocalSubmitter:
                 lookup.cancel()
         if isinstance(handle, Failure):
             return handle
+        if is_extended:
+            handle_repeat()
         has_won = False
         try:
             with self._admission.hold_election(submission.tenant, submission.policy):
