@@ -85,6 +85,26 @@ suspension in a home whose agent was paused, killed or partitioned.
 | Never cancel before the first token | Used for Ollama, which computes the whole prompt anyway. On vLLM it would turn one step into a whole prefill |
 | **Assume one busy slot for 120 s** | Chosen. It matters only when the lease covers no work on that GPU, where a needless `SIGSTOP` costs nothing |
 
+## The last process to exit
+
+Whichever of the agent and the watchdog exited last had to release an owner's engine, which could then work through a cut ([K194](bugs/K194.md)), or leave it suspended for good ([K300](bugs/K300.md)).
+
+| Option | Verdict |
+|---|---|
+| The watchdog does not exit until the work has ended | `systemctl stop` and every update would block for 120 s, or for a whole cut |
+| The watchdog forks, and the parent exits | asyncio refuses a loop in a forked process |
+| **The watchdog starts a detached guard** | Chosen. It replaced the handover of signals to the agent, the 30 s wait for a gauge, and the kill after it |
+
+## Configured watts that are too low
+
+| Option | Verdict |
+|---|---|
+| Read the GPU's draw, and count its peak | It reacts only after the first overrun, and a peak never falls. Not built |
+| Scale the budget by the largest ratio of real to configured watts | One place to change, but it takes slots from a GPU with `watts_per_slot` under a full budget. Not built |
+| **Count the GPU's enforced power limit, if it is higher** | Chosen. It precedes the overrun, and follows `nvidia-smi -pl` in both directions. A home that follows the manual sees no change |
+
+The watchdog runs `nvidia-smi` instead of loading NVML, so a driver that hangs cannot block it. Only a mock of that program was tested.
+
 ## What failed
 
 - **The watchdog killed a healthy engine.** An agent restarted without a gauge assumed that its
@@ -101,7 +121,7 @@ If an engine's work exceeds the lease, the watchdog suspends it with SIGSTOP. If
 The watchdog also suspends an engine that has calls while the agent has hung for 10 s, because those requests move.
 When power returns, an engine that had ignored a cancel is killed, so that its old work never resumes. So is a managed engine that was suspended with calls, because their requests have moved.
 Any other is continued, and killed if it still has that work 2.5 s later.
-That waits for a lease that covers its old work. A managed engine is restarted after 60 s if the lease covers only a part.
+That waits for a lease that covers its old work. An engine is killed after 60 s, for a restart, if the lease covers only a part.
 
 A model load counts as one slot. So does your own engine's, if the agent requested it or the watchdog killed the engine. **Abandoned work** is a cancelled call whose end no gauge has shown. It frees its slot, but the engine is suspended
 if a cut leaves no power for that work, or another GPU needs the power for a call or a restart and the engine has no live call.
@@ -109,20 +129,16 @@ Each such call adds to the live ones, up to `slots`, so with `watts_per_slot` it
 With `kind = "ollama"`, which ends a stream when its connection closes, abandoned streams count as one slot, and only while no call runs.
 The calls of an agent that has exited or died end when the gauge reads 0. Without a gauge, they become abandoned work after 2 s.
 
-A spawned watchdog whose unmanaged engine still has a call at the agent's clean exit exits by itself once the gauge reads 0, or after 120 s if no gauge can show that work.
+A managed engine dies with the watchdog. While calls run, a first SIGTERM makes the watchdog wait up to 70 s for them. An external one waits only 1 s unless the agent is stopping too.
 
-Your own engine is under the lease until the agent and the watchdog have both exited cleanly, in either order:
+If your own engine is suspended or may have work, an exiting watchdog starts a guard, which runs the same enforcer and relays no lease:
 
-| Agent | Watchdog | Managed engine | Your own engine |
-|---|---|---|---|
-| Any | Runs | Under the lease | Under the lease |
-| Exited cleanly | Exited cleanly | Killed | Runs |
-| Runs, or was killed | Exited cleanly | Killed | Suspended if it may have work, until a watchdog runs |
-| Any | Was killed | Killed | The same |
-
-- While calls run, or your own engine may have work, a first SIGTERM makes the watchdog wait up to 70 s for the agent's exit. An external one waits only 1 s unless the agent is stopping too.
-- If your own engine still computes a cancelled call, the watchdog's exit waits up to 30 s for its gauge. It then kills the engine, for its service manager to restart. During a cut, the engine stays suspended instead.
-- An agent that exits last can continue another user's engine only if it was running at an external watchdog's exit.
+| The guard ends | Your own engine |
+|---|---|
+| 120 s after the engine's last suspension or charged call | Runs |
+| When a watchdog starts, or the engine exits | Is that watchdog's |
+| At SIGTERM, after the agent's clean exit | Runs |
+| At any other SIGTERM, or a kill | Is suspended if it may have work, until a watchdog runs |
 
 The watchdog starts the engine once the lease covers it and the home is not paused, and logs its output until it is ready; later output could quote requests. It restarts the engine at once
 after a crash, after 1 to 60 s if the start failed, and when it hangs or fails every request for 60 s, or loads for 15 minutes. The

@@ -1,25 +1,15 @@
-# K194: A clean exit left the owner's engine stopped
+# K194: Abandoned work could run through a cut after a clean exit
 
-**Status:** partly fixed
-
-**Rank:** 2
-
-**Issue:** After the agent and the watchdog have exited cleanly, your own engine can finish a cancelled prefill during a power cut
-
-**Workaround:** Stop the engine too, or use a managed engine
-
-**Open:** The last process to exit must either leave the engine suspended, which is [K300](K300.md), or release it. No process is left to do so later. `tests/node/test_unseen_work.py::test_abandoned_prefill_stays_suspended_in_a_cut_after_a_clean_exit` shows it.
+**Status:** fixed
 
 **Found by:** an independent model-run test
 
-**Symptom:** The idle engine was stopped seconds after the agent's exit, and nothing continued it.
+**Symptom:** The idle engine was stopped seconds after the agent's exit, and nothing continued it. After the first fix, which released the engine at the last exit, a cancelled prefill could run during a cut.
 
-**Cause:** The watchdog left its stop timer armed for a prefill that might still run.
+**Cause:** The last process to exit had to either release the engine or leave it suspended.
 
-**Fix:** The agent records a clean exit. A watchdog that ends afterwards cancels the timer, and continues a suspended engine.
+**Fix:** A watchdog that exits while an owner's engine is suspended or may have work leaves a [guard](../power-lease.md#the-last-process-to-exit). The guard enforces the lease, continues the engine when power returns, and exits after 120 s of running time.
 
-**Test:** `tests/node/test_unseen_work.py`
+**Test:** `tests/node/test_exits.py::test_engine_state_after_exits`, in the rows with a cut after the watchdog's exit
 
-**Cost:** Abandoned work may then run during a cut. An external watchdog that is stopped before the agent still leaves the timer armed.
-
-**Failed attempts:** None.
+**Cost:** One Python process for 120 s after such an exit. A service manager that ends a unit's remaining processes also ends the guard, which releases the engine as before. With such a unit, stopping the watchdog before the agent now leaves an engine with possible work suspended, because the handover to the agent is deleted. The sample unit has `KillMode=process`.

@@ -1,10 +1,10 @@
 # K283: A partial cut stops all streams of an engine without a gauge
 
-**Issue:** With `watts_per_slot`, a partial power cut can suspend a whole engine that has no gauge
+**Issue:** With `watts_per_slot`, a partial power cut restarts an engine that has no gauge, and all of its streams
 
 **Workaround:** Configure a gauge
 
-**Details:** With `watts_per_slot`, a partial cut can restart all streams of a server without a gauge, other than Ollama, and suspend it for the whole cut.
+**Details:** With `watts_per_slot`, a partial cut can restart all streams of a server without a gauge, other than Ollama, and suspend it for 60 s.
 
 **Status:** partly fixed: fixed for Ollama, and open for other servers without a gauge.
 
@@ -16,7 +16,7 @@
 
 **Cause:** A cancel recorded all of the engine's calls as unverified, even those that then finished. Only a restart lowers that count, and a suspension stops the whole engine.
 
-**Fix:** Only cancelled calls count. On Ollama, closed streams add no slot to the live calls: in five runs of 0.24.0 on a CPU, with one or three streams, its CPU time stopped rising within 0.2 s of the close. A cancelled prefill adds one slot, and a cut that covers no slot still suspends it. If the configuration has no `kind`, the agent tells the watchdog that it has detected Ollama.
+**Fix:** Only cancelled calls count. On Ollama, closed streams add no slot to the live calls: in five runs of 0.24.0 on a CPU, with one or three streams, its CPU time stopped rising within 0.2 s of the close. A cancelled prefill adds one slot, and a cut that covers no slot still suspends it. If the configuration has no `kind`, the agent tells the watchdog that it has detected Ollama. Any other server now restarts after 60 s, and serves the slots that fit ([K31](K31.md)).
 
 For an unknown server no fix is possible. One that obeys a disconnect and one that ignores it send the same bytes, so sparing the first lets the second exceed the lease ([K277](K277.md)), and a signal cannot stop a single stream.
 

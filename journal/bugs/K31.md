@@ -1,25 +1,19 @@
-# K31: The watchdog withholds capacity that the lease allows
+# K31: The watchdog withheld capacity that the lease allowed
 
-**Issue:** After a partial power cut, your own engine stays suspended until the budget covers its old work
-
-**Workaround:** Restart it, and configure a gauge
-
-**Status:** partly fixed
-
-**Rank:** 2
+**Status:** fixed
 
 **Found by:** the project's records
 
-**Symptom:** An engine that is suspended in a partial cut stays idle until the cut ends.
+**Symptom:** An engine that was suspended in a partial cut stayed idle until the cut ended.
 
 **Cause:** A continued engine computes its old work until it reads the cancels, so the lease must cover all of it.
 
-**Fix:** A managed engine is restarted after 60 s if the lease covers one slot, and another engine's abandoned work is suspended for that ([K294](K294.md)). Still open: the owner's engine waits for the old budget, also behind another engine's abandoned work if it has some itself; and an engine that needs over 0.1 s for a cancel can be killed.
+**Fix:** After 60 s, an engine is killed if the lease covers one slot, and restarts without that work. That now includes an owner's engine, whose service manager restarts it. Only a managed engine takes that power from another engine's abandoned work ([K294](K294.md)).
 
-A stopped process can only be continued or killed. Continuing it runs its old work above the lease. Killing the owner's engine is possible, but was rejected: that engine has done nothing wrong, and the node cannot start it again.
+The manager may start the engine during a later cut ([K465](K465.md)). The watchdog now looks for the new process every 0.02 s, and suspends it within 0.03 s of its entry in `pid_path`, against up to 0.35 s before.
 
-**Test:** `tests/node/test_unseen_work.py`; the open part is in `tests/node/test_watchdog.py::test_owners_engine_returns_under_a_lasting_partial_cut`.
+**Test:** `tests/node/test_watchdog.py::test_owners_engine_is_restarted_under_a_lasting_cut_that_covers_a_slot`, and the test after it
 
-**Cost:** A model load.
+**Cost:** A model load. An owner's engine without the service manager that the manual requires stays down.
 
-**Failed attempts:** The prototype of [K404](K404.md) killed an owner's engine. Its service manager then chooses the time of the load, which ran outside the lease. Since continuing it exceeds the lease too, no fix is possible that keeps the lease. Nor can a longer allowance for a cancel help: an engine is killed only if it still computed when the lease ended.
+**Failed attempts:** With the managed engines' rule on power, two owner's engines with abandoned work killed each other in turn under a budget for one GPU.

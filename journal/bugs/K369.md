@@ -10,7 +10,7 @@
 
 **Fix:** It also waits for the agent's exit if an owner's engine is suspended or may have work.
 
-**Test:** `test_spawned_watchdog_awaits_the_agents_exit_if_an_owners_engine_could_stay_stopped` in `tests/node/test_engine_lifecycle.py`
+**Test:** The rows with `stop_both` in `tests/node/test_exits.py`. The guard of [K194](K194.md) has replaced that wait.
 
 **Cost:** In that state, a SIGTERM to the watchdog alone takes effect after 70 s, or at a second signal.
 

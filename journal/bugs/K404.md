@@ -24,4 +24,4 @@ Still open: an owner's engine is continued, so the scenario `homes` can fail, as
 
 **Failed attempts:** A prototype killed the owner's engine too. It passed the expected failure, and broke the lease: with a mock engine under a service manager, a second cut 1 s later found it loading, and it went on for 9.6 s. That led to [K465](K465.md). With that fix, and a manager that restarts after 5 s, the load still began 4.7 s into a cut to 0 W, and ran for 0.25 s until the watchdog found the process. A late `pid_path` would prolong that. It was not kept.
 
-So no fix is possible within the lease. A continued process computes until it reads its sockets, and the node cannot choose when a killed one starts again. The overlap is under the lease, and its output is discarded and unbilled.
+So only a kill ends the overlap: a continued process finishes the step that it was in, even if its HTTP server runs first. A kill after every hang of the agent or freeze of the home would end the owner's own requests and cost a model load, which is worse than this bug. [K31](K31.md) kills only an engine that has been unusable for 60 s. The overlap is under the lease, and its output is discarded and unbilled.

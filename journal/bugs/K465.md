@@ -10,7 +10,7 @@
 
 **Fix:** The record has the time of the watchdog's last kill. Until the engine is next ready, its new process counts as one slot. In the same run it now stops after 2.6 s.
 
-The service manager chooses the time of the restart. One during a cut runs until `pid_path` names the process, and for up to 0.25 s more.
+The service manager chooses the time of the restart. One during a cut runs until `pid_path` names the process, and for up to 0.03 s more ([K31](K31.md)).
 
 **Test:** `test_load_of_an_owners_engine_is_under_the_lease_after_a_kill` in `tests/node/test_watchdog.py`
 

@@ -10,27 +10,21 @@ import subprocess
 import sys
 from hashlib import sha256
 from pathlib import Path
-from unittest.mock import AsyncMock, Mock
 
 import psutil
 import pytest
 from msgspec.structs import replace
 
-from hearthline.node import main as node_main
 from hearthline.node.config import EngineConfig, NodeConfig
-from hearthline.node.engine_record import AgentPhase, Phase
 from hearthline.node.engines.ollama.adapter import OllamaAdapter
-from hearthline.node.state_files import AGENT_PID_FILE, lock_pid_file, map_engine_record
-from hearthline.node.watchdog.main import serve_watchdog_until_stopped
 from hearthline.node.watchdog.processes import ExternalEngine
 from hearthline.router.config import ModelConfig, RouterConfig
-from hearthline.runtime import Runtime, read_lease_clock
+from hearthline.runtime import Runtime
 from hearthline.testbed.cluster.ports import PortReservations
-from tests.support.expected_failures import expect_failure
 from tests.support.managed_home import ManagedHome
 from tests.support.node import build_engine_config, build_node_config
 from tests.support.waiting import wait_until
-from tests.support.watchdog import has_exited, stop_watchdog_beside_orphaned_call
+from tests.support.watchdog import has_exited
 
 FULL_DISK_OLLAMA_SCRIPT = """#!/bin/sh
 case $1 in
@@ -39,45 +33,6 @@ case $1 in
     show) [ "$*" = "show imported --modelfile" ] && echo 'FROM /models/blobs/sha256-{digest}' ;;
 esac
 """
-
-
-def test_suspended_engine_with_a_charged_call_runs_after_a_clean_exit(tmp_path, monkeypatch):
-    engine = build_engine_config(pid_path=tmp_path / "engine.pid")
-    config = build_node_config(state_directory=tmp_path, engines=(engine,), watchdog="external")
-    watched = ExternalEngine(config, engine, Runtime(read_lease_clock))
-    record = watched.record
-    monkeypatch.setattr(node_main, "check_engines", Mock())
-    monkeypatch.setattr(node_main, "_create_network", Mock())
-    monkeypatch.setattr(node_main, "_run_agent", AsyncMock(side_effect=asyncio.CancelledError))
-    with psutil.Popen(["cat"], stdin=subprocess.PIPE) as process, contextlib.ExitStack() as stack:
-        stack.callback(process.kill)
-        engine.pid_path.write_text(f"{process.pid}\n")
-        record.process_id = watched.find_process_id()
-        record.phase, record.charged_count = Phase.SUSPENDED, 1
-        process.suspend()
-        wait_until(watched.is_stopped)
-        with pytest.raises(asyncio.CancelledError):
-            asyncio.run(node_main.serve_node(config))
-        watched.close(is_record_current=True)
-        wait_until(lambda: not watched.is_stopped(), timeout_s=10)
-
-
-@pytest.mark.parametrize(("last_count", "is_stopped"), [(0, False), (1, True), (None, True)])
-async def test_engine_that_drops_a_call_after_the_agents_exit_outlives_the_watchdog(
-    tmp_path, monkeypatch, last_count, is_stopped
-):
-    counts = [1, None, 1, last_count]
-    assert (
-        await stop_watchdog_beside_orphaned_call(tmp_path, monkeypatch, counts, 1e4) == is_stopped
-    )
-
-
-@pytest.mark.parametrize(("budget_watts", "is_stopped"), [(1e4, False), (0, True)])
-async def test_engine_that_ignores_a_cancel_is_killed_at_the_last_exit_only_under_a_lease(
-    tmp_path, monkeypatch, budget_watts, is_stopped
-):
-    arguments = (tmp_path, monkeypatch, [1], budget_watts, AgentPhase.EXITED)
-    assert await stop_watchdog_beside_orphaned_call(*arguments) == is_stopped
 
 
 @pytest.mark.parametrize(
@@ -141,38 +96,6 @@ def test_stream_finishes_after_sigterm_to_the_agents_process_group(create_cluste
         # Without its engine, the request would wait for another home.
         assert "stop" in [choice.finish_reason for chunk in stream for choice in chunk.choices]
     wait_until(lambda: has_exited(engine_process) and has_exited(watchdog_process))
-
-
-@pytest.mark.parametrize("fields", [{"unverified_at": 1, "unverified_count": 1}, {"phase": 1}, {}])
-@pytest.mark.parametrize("has_agent_exited", [False, True])
-async def test_spawned_watchdog_awaits_the_agents_exit_if_an_owners_engine_could_stay_stopped(
-    tmp_path, monkeypatch, fields, has_agent_exited
-):
-    async def serve_forever(load_config):
-        has_started.set()
-        await asyncio.Event().wait()
-
-    has_started = asyncio.Event()
-    monkeypatch.setattr("hearthline.node.watchdog.main.serve_watchdog", serve_forever)
-    config = build_node_config(state_directory=tmp_path)
-    record = map_engine_record(tmp_path, config.engines[0])
-    for name, value in (fields | {"has_agent_exited": has_agent_exited}).items():
-        setattr(record, name, value)
-    with lock_pid_file(tmp_path / AGENT_PID_FILE):
-        watchdog = asyncio.create_task(serve_watchdog_until_stopped(lambda: config))
-        await has_started.wait()
-        watchdog.cancel()
-        for _ in range(20):
-            await asyncio.sleep(0)
-        assert watchdog.done() == (has_agent_exited or not fields)
-    await asyncio.wait([watchdog])
-
-
-@expect_failure("K300: its work exceeds the lease")
-async def test_engine_that_a_cut_suspends_after_the_agents_exit_is_continued(tmp_path, monkeypatch):
-    assert not await stop_watchdog_beside_orphaned_call(
-        tmp_path, monkeypatch, [1], 0, AgentPhase.EXITED
-    )
 
 
 @pytest.mark.parametrize(

@@ -15,7 +15,13 @@ import tomli_w
 
 from hearthline.node.config import load_node_config
 from hearthline.node.engine_record import Phase
-from hearthline.node.state_files import WATCHDOG_PID_FILE, find_process, map_engine_record
+from hearthline.node.state_files import (
+    GUARD_PID_FILE,
+    WATCHDOG_PID_FILE,
+    find_process,
+    map_engine_record,
+)
+from hearthline.node.watchdog import exits
 from hearthline.router.config import ModelConfig, RouterConfig
 from hearthline.runtime import read_lease_clock
 from tests.support.cluster import override_config, start_cluster
@@ -32,35 +38,51 @@ AS_OTHER_USER = (
 )
 WITHOUT_CAP_KILL = ("setpriv", "--bounding-set=-kill", "--inh-caps=-kill")
 
+CUT = "cut_power restore_power"
+"""The engine must be stopped during the cut."""
 EXITS = [
     # watchdog, engine, its work, steps, its final state
-    ("external", "owner", "abandoned", "stop_agent stop_watchdog", "running"),
-    ("external", "owner", "abandoned", "stop_watchdog stop_agent", "running"),
-    ("external", "owner", "abandoned", "stop_watchdog wait_for_timer stop_agent", "running"),
-    ("external", "owner", "abandoned", "stop_both", "running"),
-    ("external", "owner", "abandoned", "cut_power stop_agent stop_watchdog", "running"),
-    ("external", "owner", "abandoned", "cut_power stop_watchdog stop_agent", "running"),
-    ("external", "owner", "abandoned", "stop_watchdog", "stopped"),
-    ("external", "owner", "abandoned", "kill_agent stop_watchdog", "stopped"),
+    ("external", "owner", "abandoned", "stop_agent stop_watchdog stop_guard", "running"),
+    ("external", "owner", "abandoned", "stop_watchdog stop_agent stop_guard", "running"),
+    ("external", "owner", "abandoned", f"stop_both wait_for_guard {CUT} stop_guard", "running"),
+    ("external", "owner", "abandoned", "cut_power stop_agent stop_watchdog", "stopped"),
+    ("external", "owner", "abandoned", "cut_power stop_agent stop_watchdog stop_guard", "running"),
+    (
+        "external",
+        "owner",
+        "abandoned",
+        "cut_power stop_watchdog stop_agent restore_power",
+        "running",
+    ),
+    ("external", "owner", "abandoned", "stop_watchdog stop_guard", "stopped"),
+    ("external", "owner", "abandoned", f"kill_agent stop_watchdog {CUT}", "running"),
+    ("external", "owner", "abandoned", "kill_agent stop_watchdog stop_guard", "stopped"),
     ("external", "owner", "abandoned", "kill_watchdog stop_agent", "stopped"),
     ("external", "owner", "abandoned", "stop_agent kill_watchdog", "stopped"),
-    ("external", "owner", "hidden", "cut_power stop_watchdog stop_agent", "running"),
+    ("external", "owner", "abandoned", "stop_agent stop_watchdog kill_guard", "stopped"),
+    ("external", "owner", "hidden", f"stop_agent stop_watchdog {CUT}", "running"),
     ("external", "owner", "none", "kill_agent kill_watchdog", "running"),
-    ("external", "owner", "prefill", "stop_both", "running"),
-    ("external", "owner", "prefill", "stop_watchdog stop_agent", "running"),
-    ("external", "owner", "prefill", "stop_agent cycle_power stop_watchdog", "running"),
-    ("external", "owner", "prefill", "kill_agent cycle_power stop_watchdog", "stopped"),
+    ("external", "owner", "none", "stop_agent stop_watchdog", "running"),
+    ("external", "owner", "prefill", f"stop_both wait_for_guard {CUT}", "running"),
+    ("external", "owner", "prefill", "stop_watchdog stop_agent stop_guard", "running"),
+    ("external", "owner", "prefill", f"stop_agent {CUT} stop_watchdog stop_guard", "running"),
     ("external", "managed", "prefill", "stop_both", "exited"),
     ("external", "managed", "prefill", "stop_watchdog", "exited"),
-    ("spawn", "owner", "abandoned", "stop_agent", "running"),
-    ("spawn", "owner", "abandoned", "cut_power stop_both", "running"),
-    ("spawn", "owner", "abandoned", "kill_agent cycle_power stop_watchdog", "stopped"),
-    ("spawn", "owner", "prefill", "stop_both", "running"),
-    ("spawn", "owner", "prefill", "stop_agent cycle_power backdate_exit", "running"),
+    ("spawn", "owner", "abandoned", f"stop_agent {CUT}", "running"),
+    ("spawn", "owner", "abandoned", "cut_power stop_both restore_power", "running"),
+    ("spawn", "owner", "abandoned", f"kill_agent {CUT} stop_watchdog stop_guard", "stopped"),
+    ("spawn", "owner", "prefill", "stop_both stop_guard", "running"),
+    ("spawn", "owner", "prefill", f"stop_agent {CUT} stop_guard", "running"),
     ("spawn", "managed", "prefill", "stop_agent", "exited"),
     ("spawn", "managed", "prefill", "stop_both", "exited"),
     ("spawn", "managed", "prefill", "kill_agent cut_power kill_watchdog", "exited"),
 ]
+
+
+def has_timer_exited(process_id):
+    with contextlib.suppress(psutil.NoSuchProcess):
+        return has_exited(psutil.Process(process_id))
+    return True
 
 
 class Home:
@@ -68,6 +90,7 @@ class Home:
 
     def __init__(self, cluster, directory, stack, watchdog_mode, is_managed, has_other_user=False):
         self.cluster, self.stack, self.has_call = cluster, stack, False
+        self.directory = directory
         table = tomllib.loads((cluster.state_directory / NODE_ID / "node.toml").read_text())
         url, program = table["engines"][0]["url"], directory / "ollama"
         program.write_text(f'#!/bin/sh\nexec "{sys.executable}" "{SCRIPT_PATH}" ollama "$@"\n')
@@ -93,7 +116,14 @@ class Home:
             directory, *load_node_config(config_path, {}).engines
         )
         cluster.set_power(NODE_ID, 1000)
-        command = (sys.executable, "-m", "hearthline", "node", "--config", config_path)
+        self.command = command = (
+            sys.executable,
+            "-m",
+            "hearthline",
+            "node",
+            "--config",
+            config_path,
+        )
         self.agent = self.start_process(*WITHOUT_CAP_KILL * has_other_user, *command)
         if watchdog_mode == "external":
             self.start_process(*command, "watchdog")
@@ -130,6 +160,15 @@ class Home:
             self.stack.callback(cancel_chat, client, stream.response.headers["x-request-id"])
             self.has_call = wait_until(lambda: record.uncancelled_count)
 
+    def run_steps(self, steps):
+        """Return the engine's state once no stop timer is left to expire."""
+        for step in steps.split():
+            getattr(self, step)()
+        wait_until(lambda: has_exited(self.watchdog), timeout_s=30)
+        timer_id = self.record.timer_process_id
+        wait_until(lambda: self.find_guard() or has_timer_exited(timer_id))
+        return wait_until(self.get_engine_state)
+
     def stop_agent(self):
         self.agent.terminate()
         if self.has_call:
@@ -156,20 +195,29 @@ class Home:
         self.cluster.set_power(NODE_ID, 0)
         wait_until(lambda: self.get_engine_state() == "stopped")
 
-    def cycle_power(self):
-        self.cut_power()
+    def restore_power(self):
+        assert self.get_engine_state() == "stopped"
         self.cluster.set_power(NODE_ID, 1000)
         wait_until(lambda: self.get_engine_state() != "stopped", timeout_s=30)
         wait_until(lambda: self.record.phase == Phase.RUNNING or has_exited(self.engine))
 
-    def backdate_exit(self):
-        """Skip the 120 s for which a spawned watchdog outlives an exit in a prefill."""
-        self.record.agent_checked_at -= 120
+    def find_guard(self):
+        return find_process(self.directory / GUARD_PID_FILE)
+
+    def wait_for_guard(self):
+        wait_until(lambda: has_exited(self.watchdog))
+        return wait_until(lambda: self.record.checked_at and self.find_guard())
+
+    def stop_guard(self):
+        (guard := self.wait_for_guard()).terminate()
+        wait_until(lambda: has_exited(guard))
+
+    def kill_guard(self):
+        (guard := self.wait_for_guard()).kill()
+        wait_until(lambda: has_exited(guard))
 
     def wait_for_timer(self):
-        with contextlib.suppress(psutil.NoSuchProcess):
-            timer = psutil.Process(self.record.armed_process_id)
-            wait_until(lambda: has_exited(timer))
+        wait_until(lambda: has_timer_exited(self.record.armed_process_id))
 
     def get_engine_state(self):
         """Return None while the engine is runnable, as it is with a pending signal."""
@@ -195,11 +243,31 @@ def test_engine_state_after_exits(
     with contextlib.ExitStack() as stack:
         home = Home(cluster, tmp_path, stack, watchdog_mode, engine == "managed")
         home.start_work(work)
-        for step in steps.split():
-            getattr(home, step)()
-        wait_until(lambda: has_exited(home.watchdog), timeout_s=30)
+        assert home.run_steps(steps) == expected_state
+
+
+def test_guard_yields_to_the_next_watchdog(cluster, tmp_path):
+    with contextlib.ExitStack() as stack:
+        home = Home(cluster, tmp_path, stack, "external", is_managed=False)
+        home.start_work("abandoned")
+        home.stop_watchdog()
+        guard = home.wait_for_guard()
+        home.start_process(*home.command, "watchdog")
+        wait_until(lambda: has_exited(guard))
+        home.start_work("prefill")
+
+
+async def test_guard_exits_once_the_engine_has_run_for_the_hidden_work_timeout(
+    cluster, tmp_path, monkeypatch
+):
+    monkeypatch.setattr(exits, "HIDDEN_WORK_TIMEOUT_S", 0.5)
+    with contextlib.ExitStack() as stack:
+        home = Home(cluster, tmp_path, stack, "external", is_managed=False)
+        home.start_work("abandoned")
+        assert home.run_steps("stop_agent kill_watchdog") == "stopped"
+        await exits.serve_guard(load_node_config(tmp_path / "node.toml"))
         home.wait_for_timer()
-        assert wait_until(home.get_engine_state) == expected_state
+        assert wait_until(home.get_engine_state) == "running"
 
 
 def test_external_watchdog_renews_the_lease_of_an_agent_that_is_draining(cluster, tmp_path):
@@ -218,8 +286,8 @@ def test_external_watchdog_renews_the_lease_of_an_agent_that_is_draining(cluster
 @pytest.mark.parametrize(
     ("steps", "expected_state"),
     [
-        ("stop_watchdog wait_for_timer stop_agent", "running"),
-        ("cut_power stop_watchdog stop_agent", "running"),
+        ("stop_watchdog stop_agent stop_guard", "running"),
+        ("cut_power stop_watchdog stop_agent restore_power", "running"),
         ("cut_power stop_watchdog", "stopped"),
         ("cut_power stop_watchdog kill_agent", "stopped"),
     ],
@@ -230,7 +298,4 @@ def test_state_of_another_users_engine_after_exits(cluster, tmp_path, steps, exp
     with contextlib.ExitStack() as stack:
         home = Home(cluster, tmp_path, stack, "external", is_managed=False, has_other_user=True)
         home.start_work("abandoned")
-        for step in steps.split():
-            getattr(home, step)()
-        home.wait_for_timer()
-        assert wait_until(home.get_engine_state) == expected_state
+        assert home.run_steps(steps) == expected_state

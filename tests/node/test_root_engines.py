@@ -1,6 +1,5 @@
 """A watchdog with the user and capabilities of its systemd unit, beside an engine of root."""
 
-import asyncio
 import contextlib
 import subprocess
 import sys
@@ -9,7 +8,6 @@ import psutil
 import pytest
 
 from hearthline.node.state_files import map_engine_record
-from hearthline.node.watchdog.exit_handover import HandoverReceiver
 from tests.support.node import build_engine_config
 from tests.support.waiting import wait_until
 
@@ -18,13 +16,6 @@ AS_WATCHDOG = (
     *("setpriv", "--reuid=65534"),
     *(f"--inh-caps={CAPABILITIES}", f"--ambient-caps={CAPABILITIES}"),
 )
-HANDOVER_SCRIPT = """
-import os, pathlib, sys, types
-from hearthline.node.watchdog.exit_handover import send_continue_signals
-targets = tuple(map(int, sys.argv[2:]))
-send_continue_signals(types.SimpleNamespace(path=pathlib.Path(sys.argv[1])), targets, 0)
-os.kill(targets[0], 0)
-"""
 
 
 @pytest.fixture
@@ -55,17 +46,3 @@ def test_stop_timer_stops_every_process(tmp_path, processes):
         record.timer_process_id = timer.pid
     assert record.armed_process_id == timer.pid
     wait_until(lambda: count_stopped(processes) == len(processes))
-
-
-async def test_handover_keeps_the_watchdogs_capabilities(tmp_path, processes):
-    record = map_engine_record(tmp_path, build_engine_config())
-    for process in processes:
-        process.suspend()
-    wait_until(lambda: count_stopped(processes) == len(processes))
-    with contextlib.closing(HandoverReceiver()) as receiver:
-        receiver.open_socket(tmp_path)
-        with run_as_watchdog(processes, "-c", HANDOVER_SCRIPT, record.path) as watchdog:
-            assert await asyncio.to_thread(watchdog.wait) == 0
-        assert count_stopped(processes) == len(processes)
-        receiver.continue_engine(record)
-    wait_until(lambda: not count_stopped(processes))

@@ -1,36 +1,28 @@
 """Work that no open call shows: agent and watchdog count it until there is evidence of its end."""
 
 import asyncio
-import contextlib
 import math
-import subprocess
 from asyncio import sleep
 from signal import SIGCONT, SIGKILL, SIGSTOP
 from unittest.mock import AsyncMock, Mock
 
-import psutil
 import pytest
 
-from hearthline.node import main as node_main
-from hearthline.node.engine_record import EngineRecord, Phase
+from hearthline.node.engine_record import Phase
 from hearthline.node.engines.health import HealthMonitor
 from hearthline.node.engines.ollama.adapter import OllamaAdapter
 from hearthline.node.status import _build_status
-from hearthline.node.watchdog.processes import ExternalEngine
 from hearthline.protocol.messages import Priority, Pull, StopReason
-from hearthline.runtime import Runtime, read_lease_clock
 from tests.support.expected_failures import expect_failure
 from tests.support.node import (
     FULL_WATTS,
     IDLE_WATTS,
     SLOT_WATTS,
     build_engine_config,
-    build_node_config,
     run_in_virtual_time,
     with_home,
 )
 from tests.support.node_scheduling import create_calls, with_idle_home
-from tests.support.waiting import wait_until
 from tests.support.watchdog import WatchedHome, create_managed_home
 
 ONE_SLOT_WATTS = 2 * IDLE_WATTS + SLOT_WATTS
@@ -170,28 +162,6 @@ async def test_managed_engine_returns_under_a_lasting_partial_cut(home):
     assert (home.engine.start_count, home.engine.signals) == (2, [SIGSTOP, SIGKILL])
 
 
-@pytest.mark.parametrize("is_suspended", [False, True])
-def test_owners_engine_runs_after_a_clean_exit(tmp_path, is_suspended):
-    engine = build_engine_config(pid_path=tmp_path / "engine.pid")
-    config = build_node_config(state_directory=tmp_path, engines=(engine,))
-    watched = ExternalEngine(config, engine, Runtime(read_lease_clock))
-    record: EngineRecord = watched.record
-    with psutil.Popen(["cat"], stdin=subprocess.PIPE) as process, contextlib.ExitStack() as stack:
-        stack.callback(process.kill)
-        engine.pid_path.write_text(f"{process.pid}\n")
-        record.process_id, record.hidden_work_until = watched.find_process_id(), math.inf
-        watched.set_stop_deadline(read_lease_clock() + 600)
-        timer = watched._timer._child
-        if is_suspended:
-            record.phase = Phase.SUSPENDED
-            process.suspend()
-            wait_until(watched.is_stopped)
-        record.has_agent_exited = True
-        watched.close(is_record_current=True)
-        assert timer.wait(30) == 0
-        assert not watched.is_stopped()
-
-
 @with_home(gpu_count=2)
 async def test_flex_work_is_preempted_for_the_power_of_another_gpu(home):
     home.panel.budget_watts = ONE_SLOT_WATTS
@@ -269,19 +239,6 @@ async def test_load_ends_with_the_health_check_although_the_inspection_fails(hom
     await sleep(1)
     now = home.runtime.get_time()
     assert not create_calls(home).count_hidden_slots(now, includes_abandoned=False)
-
-
-@pytest.mark.parametrize("is_prefill", [False, True])
-def test_exit_with_a_charged_call_is_clean_only_in_a_prefill(tmp_path, monkeypatch, is_prefill):
-    record = EngineRecord(charged_count=1, hidden_work_until=math.inf if is_prefill else 0)
-    monkeypatch.setattr(node_main, "check_engines", Mock())
-    monkeypatch.setattr(node_main, "_create_network", Mock())
-    monkeypatch.setattr(node_main, "map_engine_record", Mock(return_value=record))
-    monkeypatch.setattr(node_main, "_run_agent", AsyncMock(side_effect=asyncio.CancelledError))
-    config = build_node_config(state_directory=tmp_path, watchdog="external")
-    with pytest.raises(asyncio.CancelledError):
-        asyncio.run(node_main.serve_node(config))
-    assert record.has_agent_exited == is_prefill
 
 
 def record_abandoned_call(home, engine):
@@ -480,30 +437,3 @@ async def test_partial_cut_spares_the_stream_of_an_unknown_server_that_fits(home
         call.cancel()
     await sleep(5)
     assert not home.engine.signals
-
-
-@expect_failure("K194: no process would be left to continue it")
-def test_abandoned_prefill_stays_suspended_in_a_cut_after_a_clean_exit(tmp_path):
-    assert is_suspended_after_exit(tmp_path, charged_count=0)
-
-
-@expect_failure("K278: no process would be left to continue it")
-def test_charged_prefill_stays_suspended_in_a_cut_after_a_clean_exit(tmp_path):
-    assert is_suspended_after_exit(tmp_path, charged_count=1)
-
-
-def is_suspended_after_exit(tmp_path, charged_count):
-    engine = build_engine_config(pid_path=tmp_path / "engine.pid")
-    config = build_node_config(state_directory=tmp_path, engines=(engine,))
-    watched = ExternalEngine(config, engine, Runtime(read_lease_clock))
-    record: EngineRecord = watched.record
-    with psutil.Popen(["cat"], stdin=subprocess.PIPE) as process, contextlib.ExitStack() as stack:
-        stack.callback(process.kill)
-        engine.pid_path.write_text(f"{process.pid}\n")
-        record.process_id, record.hidden_work_until = watched.find_process_id(), math.inf
-        record.phase, record.lease_watts, record.has_agent_exited = Phase.SUSPENDED, 0, True
-        record.charged_count = charged_count
-        process.suspend()
-        wait_until(watched.is_stopped)
-        watched.close(is_record_current=True)
-        return watched.is_stopped()

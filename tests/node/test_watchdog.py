@@ -308,13 +308,29 @@ async def test_load_of_an_owners_engine_is_under_the_lease_after_a_kill(home, ha
     assert home.engine.signals == [SIGSTOP, SIGKILL] + [SIGSTOP, SIGCONT] * (not has_loaded)
 
 
-@expect_failure("K31: it waits for the full budget")
+@pytest.mark.parametrize(("slot_count", "expected"), [(0, [SIGSTOP]), (1, [SIGSTOP, SIGKILL])])
 @with_busy_home
-async def test_owners_engine_returns_under_a_lasting_partial_cut(home):
+async def test_owners_engine_is_restarted_under_a_lasting_cut_that_covers_a_slot(
+    home, slot_count, expected
+):
+    await home.set_budget(2 * IDLE_WATTS + slot_count * SLOT_WATTS, 5)
+    home.engine.set_counts(0, 0)
+    await sleep(55)
+    assert home.engine.signals == [SIGSTOP]
+    await sleep(600)
+    assert home.engine.signals == expected
+
+
+@pytest.mark.parametrize("restart_delay_s", [5, 5.1, 5.2])
+@with_busy_home
+async def test_owners_engine_that_restarts_during_a_cut_is_suspended_at_once(home, restart_delay_s):
     await home.set_budget(2 * IDLE_WATTS + SLOT_WATTS, 5)
     home.engine.set_counts(0, 0)
-    await sleep(600)
-    assert SIGCONT in home.engine.signals
+    await sleep(60)
+    await home.set_budget(0, restart_delay_s)
+    home.engine.process_id = 101
+    await sleep(0.03)
+    assert home.engine.signals == [SIGSTOP, SIGKILL, SIGSTOP]
 
 
 @expect_failure("K404: it must run to read cancels")

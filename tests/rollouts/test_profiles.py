@@ -1,5 +1,6 @@
 """What a profile changes in a home's configuration, and the files that record it."""
 
+import msgspec
 import pytest
 
 from hearthline.node.config import EngineConfig
@@ -44,10 +45,18 @@ def test_no_setting_changes_the_draw(tmp_path, key, watts):
 
 @pytest.mark.parametrize("key", ["environment", "extra_request_fields"])
 def test_profile_keeps_the_entries_of_a_table_that_it_omits(tmp_path, key):
-    first, second = (Profile(settings={key: {name: name, "c": name}}) for name in "ab")
+    first, second = (
+        Profile(settings={key: {name: name, "c": name}}, merges_tables=True) for name in "ab"
+    )
     keys = {"active_watts": 1, key: {"own": "own"}}
     _, engine = apply_profile(tmp_path, first.merge_profile(second), **keys)
     assert getattr(engine, key) == {"own": "own", "a": "a", "b": "b", "c": "b"}
+
+
+def test_profile_of_release_0_9_0_still_replaces_the_earlier_profiles_table():
+    contents = (b'{"settings": {"environment": {"%b": "1"}}}' % name for name in (b"A", b"B"))
+    first, second = (msgspec.json.decode(content, type=Profile) for content in contents)
+    assert first.merge_profile(second).settings == {"environment": {"B": "1"}}
 
 
 def test_state_is_replaced_without_new_blocks(tmp_path):

@@ -1,28 +1,20 @@
 """Homes with a real watchdog process."""
 
-import asyncio
 import contextlib
-import subprocess
 from asyncio import sleep
 from pathlib import Path
 from signal import SIGKILL, SIGSTOP
 
 import psutil
 
-from hearthline.node.engine_record import AgentPhase, EngineRecord, Phase
-from hearthline.node.panels.http import HttpPanel
-from hearthline.node.state_files import AGENT_PID_FILE, map_engine_record
+from hearthline.node.engine_record import EngineRecord
 from hearthline.node.watchdog.enforcer import Enforcer
-from hearthline.node.watchdog.main import serve_watchdog
-from hearthline.node.watchdog.processes import ExternalEngine
-from hearthline.runtime import read_lease_clock
 from tests.support.node import (
     ScriptedPanel,
     build_engine_config,
     build_node_config,
     run_in_virtual_time,
 )
-from tests.support.waiting import wait_until
 
 
 class ScriptedProcess:
@@ -111,49 +103,6 @@ async def create_managed_home(runtime):
     home.start_watchdog()
     await sleep(1.001)
     return home
-
-
-async def stop_watchdog_beside_orphaned_call(
-    tmp_path, monkeypatch, active_counts, budget_watts, agent_phase=AgentPhase.RUNNING
-):
-    """Return whether the owner's engine stays stopped. Its gauge repeats the last count."""
-
-    async def watch_budget(panel, handle_confirmation):
-        while True:
-            handle_confirmation(budget_watts, read_lease_clock())
-            await asyncio.sleep(0.05)
-
-    async def fetch_active_count(engine, timeout_s):
-        return active_counts.pop(0) if len(active_counts) > 1 else active_counts[0]
-
-    monkeypatch.setattr(HttpPanel, "watch_budget", watch_budget)
-    monkeypatch.setattr(ExternalEngine, "fetch_active_count", fetch_active_count)
-    monkeypatch.setattr("hearthline.node.watchdog.main._ORPHAN_EXIT_TIMEOUT_S", 3, raising=False)
-    monkeypatch.setattr("hearthline.node.watchdog.main._FILE_CHECK_INTERVAL_S", 0.01)
-    engine = build_engine_config(kind="llama-server", pid_path=tmp_path / "engine.pid")
-    config = build_node_config(state_directory=tmp_path, engines=(engine,), watchdog="external")
-    record = map_engine_record(tmp_path, engine)
-    record.charged_count, record.agent_phase = 1, agent_phase
-    (tmp_path / AGENT_PID_FILE).touch()
-    with (
-        subprocess.Popen(["cat"], stdin=subprocess.PIPE) as process,
-        contextlib.ExitStack() as stack,
-    ):
-        stack.callback(process.kill)
-        watchdog = asyncio.create_task(serve_watchdog(lambda: config))
-        while not record.checked_at:
-            await asyncio.sleep(0.01)
-        engine.pid_path.write_text(f"{process.pid}\n")
-        while not record.armed_process_id or not (budget_watts or record.phase == Phase.SUSPENDED):
-            await asyncio.sleep(0.01)
-        timer = psutil.Process(record.armed_process_id)
-        watchdog.cancel()
-        await asyncio.wait([watchdog])
-        wait_until(lambda: has_exited(timer))
-        # The kernel sends SIGSTOP before the timer has exited, but the engine may not have run yet.
-        with contextlib.suppress(subprocess.TimeoutExpired):
-            process.communicate(timeout=3)
-        return process.returncode is None
 
 
 def has_exited(process):

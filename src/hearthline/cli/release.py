@@ -85,7 +85,9 @@ def publish_profile(
         raise ConfigError(f"--model is {model[0]!r}, expected NAME@VERSION")
     if model:
         _check_name(version, "the VERSION of --model")
-    fleet, profile = PlanEditor(metros, authority_directory).fleet, Profile(settings=settings)
+    has_tables = any(isinstance(value, dict) for value in settings.values())
+    profile = Profile(settings=settings, merges_tables=has_tables)
+    fleet = PlanEditor(metros, authority_directory).fleet
     with convert_errors("cannot publish"):
         if wheels_path:
             profile = replace(profile, agent=_upload_agent(fleet, wheels_path))

@@ -6,6 +6,8 @@ from pathlib import Path
 
 WAITING_FOR_POWER = "the engine waits for a power lease that covers its start, outside a pause"
 """An error that ends with this is no failure."""
+EXITED_DIGEST = -1
+"""The `config_digest` after the watchdog's exit. Only a guard then advances `checked_at`."""
 
 _ERROR_BYTES = 600
 
@@ -99,8 +101,6 @@ class EngineRecord(ctypes.Structure):
     requested_until: float
     failing_since: float
     """Agent: since when request after request has failed without any output, or 0."""
-    has_agent_exited: int
-    """Agent: whether it has exited cleanly, and left no call that the engine visibly computes."""
     loaded_at: float
     """Agent: when an inspection last showed that the engine loads no model by itself."""
     agent_phase: int
@@ -113,6 +113,8 @@ class EngineRecord(ctypes.Structure):
     """Agent: the setting of the model's catalogue entry, or 0. It is kept across a reboot."""
     started_cache_bits: int
     """Watchdog: `kv_cache_bits` when it started the engine."""
+    limit_watts: float
+    """Watchdog: the sum of the power limits of the engine's GPUs, or 0 if they report none."""
 
     _fields_ = (
         ("boot_id", ctypes.c_char * 40),
@@ -148,13 +150,14 @@ class EngineRecord(ctypes.Structure):
         ("requested_count", ctypes.c_int64),
         ("requested_until", ctypes.c_double),
         ("failing_since", ctypes.c_double),
-        ("has_agent_exited", ctypes.c_int64),
+        ("unused", ctypes.c_int64),
         ("loaded_at", ctypes.c_double),
         ("agent_phase", ctypes.c_int64),
         ("is_ollama", ctypes.c_int64),
         ("killed_at", ctypes.c_double),
         ("kv_cache_bits", ctypes.c_int64),
         ("started_cache_bits", ctypes.c_int64),
+        ("limit_watts", ctypes.c_double),
     )
 
     def get_unverified_count(self) -> int:

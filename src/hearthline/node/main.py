@@ -1,7 +1,6 @@
 """The node agent on real sockets and processes."""
 
 import asyncio
-import contextlib
 import functools
 import logging
 
@@ -21,7 +20,7 @@ from hearthline.node.lease_relay import RelayedPanel
 from hearthline.node.logs import LogBuffer, record_logs
 from hearthline.node.panels.kinds import create_panel
 from hearthline.node.pauses import watch_pauses
-from hearthline.node.power import compute_spare_watts
+from hearthline.node.power import apply_power_limit, compute_spare_watts
 from hearthline.node.state_files import (
     AGENT_PID_FILE,
     compute_config_digest,
@@ -30,8 +29,6 @@ from hearthline.node.state_files import (
 )
 from hearthline.node.status import publish_status
 from hearthline.node.tracked_engine import TrackedEngine
-from hearthline.node.watchdog.exit_handover import HandoverReceiver
-from hearthline.node.watchdog.exits import record_agent_exit, release_unwatched_engine
 from hearthline.node.watchdog.launcher import WatchdogLauncher
 from hearthline.node.watchdog.main import check_engines
 from hearthline.protocol.pki.trust import TrustStore
@@ -39,6 +36,7 @@ from hearthline.protocol.tls_network import TlsNetwork
 from hearthline.runtime import Runtime, read_lease_clock
 
 _SAVE_RETRY_DELAY_S = 2.0
+_LIMIT_CHECK_INTERVAL_S = 1.0
 
 _logger = logging.getLogger(__name__)
 
@@ -50,11 +48,8 @@ async def serve_node(config: NodeConfig) -> None:
     with lock_pid_file(config.state_directory / AGENT_PID_FILE):
         records = [map_engine_record(config.state_directory, engine) for engine in config.engines]
         for record in records:
-            record.has_agent_exited, record.agent_phase = False, AgentPhase.RUNNING
+            record.agent_phase = AgentPhase.RUNNING
         runtime = Runtime()
-        handover = HandoverReceiver()
-        if config.watchdog == "external":
-            handover.open_socket(config.state_directory)
         launcher = WatchdogLauncher(config, runtime) if config.watchdog == "spawn" else None
         if launcher:
             runtime.spawn_task(launcher.supervise())
@@ -63,34 +58,13 @@ async def serve_node(config: NodeConfig) -> None:
                 while True:
                     await _run_agent(config, records, network, logs)
                     network = _create_network(config)
-                    _logger.info("restarting the agent to announce an engine's slots and context")
+                    _logger.info("restarting the agent to announce an engine's limits")
         finally:
-            with contextlib.closing(handover):
-                await _finish_exit(config, records, runtime, launcher, handover)
-
-
-async def _finish_exit(
-    config: NodeConfig,
-    records: list[EngineRecord],
-    runtime: Runtime,
-    launcher: WatchdogLauncher | None,
-    handover: HandoverReceiver,
-) -> None:
-    """Apply the agent's part of the rule in `watchdog.exits`."""
-    for record in records:
-        record_agent_exit(record, read_lease_clock())
-    owner_records = [r for e, r in zip(config.engines, records, strict=True) if not e.is_managed]
-    has_stopped_watchdog = False
-    try:
-        await runtime.cancel_tasks()
-        # Otherwise the watchdog exits by itself, once that work has ended.
-        if launcher and not any(record.charged_count for record in owner_records):
-            await launcher.stop()
-            has_stopped_watchdog = True
-    finally:
-        for record in owner_records:
-            if has_stopped_watchdog or not record.checked_at:
-                release_unwatched_engine(record, handover)
+            for record in records:
+                record.agent_phase = AgentPhase.EXITED
+            await runtime.cancel_tasks()
+            if launcher:
+                await launcher.stop()
 
 
 async def _run_agent(
@@ -114,7 +88,8 @@ async def _run_agent(
         runtime.spawn_task(renew_credentials(config, runtime, agent.links, network))
     try:
         changes = [runtime.spawn_task(client.health.has_other_limits.wait()) for client in clients]
-        await asyncio.wait(changes, return_when=asyncio.FIRST_COMPLETED)
+        watts_change = runtime.spawn_task(_wait_for_other_watts(config, records, agent))
+        await asyncio.wait([*changes, watts_change], return_when=asyncio.FIRST_COMPLETED)
         await agent.drain(RESTARTING_REASON)
     except asyncio.CancelledError:
         for record in records:
@@ -125,6 +100,19 @@ async def _run_agent(
         await agent.stop()
         await runtime.cancel_tasks()
         await network.abort_connections()
+
+
+async def _wait_for_other_watts(
+    config: NodeConfig, records: list[EngineRecord], agent: Agent
+) -> None:
+    """Return once a GPU's power limit changes the watts that `agent` must count."""
+    while all(
+        apply_power_limit(engine, record.limit_watts).active_watts == offered.active_watts
+        for engine, record, offered in zip(
+            config.engines, records, agent.config.engines, strict=True
+        )
+    ):
+        await asyncio.sleep(_LIMIT_CHECK_INTERVAL_S)
 
 
 def _create_agent(
@@ -172,11 +160,8 @@ def _create_agent(
         client.health.has_power = functools.partial(has_power, index)
         client.health.has_watchdog = config.watchdog != "off"
         slots, context_tokens = client.health.offered_limits
-        engine = config.engines[index]
-        watts = engine.resolve_active_watts()
-        offered_engines.append(
-            replace(engine, slots=slots, context_tokens=context_tokens, active_watts=watts)
-        )
+        engine = apply_power_limit(config.engines[index], records[index].limit_watts)
+        offered_engines.append(replace(engine, slots=slots, context_tokens=context_tokens))
         tracked_engine = TrackedEngine(
             client,
             records[index],

@@ -9,6 +9,8 @@ import math
 from collections import deque
 from collections.abc import Sequence
 
+from msgspec.structs import replace
+
 from hearthline.node.config import EngineConfig
 
 _ROUNDING_WATTS = 1e-6
@@ -51,6 +53,12 @@ class PowerLease:
     def _drop_expired(self, now: float) -> None:
         while self._leases and self._leases[0][0] <= now:
             self._leases.popleft()
+
+
+def apply_power_limit(engine: EngineConfig, limit_watts: float) -> EngineConfig:
+    """Return `engine` with an `active_watts` that, with `idle_watts`, covers its GPUs' limit."""
+    active_watts = max(engine.resolve_active_watts(), limit_watts - engine.idle_watts)
+    return replace(engine, active_watts=active_watts)
 
 
 def compute_work_watts(engine: EngineConfig, slot_count: int) -> float:

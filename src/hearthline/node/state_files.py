@@ -24,6 +24,7 @@ from hearthline.node.record_file import map_record_file
 
 AGENT_PID_FILE = "agent.pid"
 WATCHDOG_PID_FILE = "watchdog.pid"
+GUARD_PID_FILE = "guard.pid"
 
 _BOOT_ID_PATH = Path("/proc/sys/kernel/random/boot_id")
 _LOCK_ATTEMPT_COUNT = 20

@@ -3,7 +3,7 @@
 import asyncio
 
 from hearthline.node.calls import CallTable
-from hearthline.node.engine_record import EngineRecord, Phase
+from hearthline.node.engine_record import EXITED_DIGEST, EngineRecord, Phase
 from hearthline.node.interfaces import Engine, Gauge, HealthHandler
 from hearthline.node.time_budget import START_WINDOW_S
 from hearthline.protocol.messages import StopReason
@@ -82,6 +82,7 @@ class TrackedEngine:
         if self._needs_watchdog:
             if (
                 not record.checked_at
+                or record.config_digest == EXITED_DIGEST
                 or self._runtime.get_time() > record.checked_at + START_WINDOW_S
             ):
                 return "the watchdog is not running, hangs, or has no such engine in its file"

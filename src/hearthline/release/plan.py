@@ -6,6 +6,7 @@ has reached the home, so they choose between two installations that the operator
 
 import fnmatch
 import hashlib
+import operator
 from collections.abc import Sequence
 from typing import Annotated, Any, Literal, NamedTuple, TypeAlias
 
@@ -81,13 +82,17 @@ class Profile(msgspec.Struct, frozen=True, omit_defaults=True):
     models: dict[str, Component] = {}
     """The models by name."""
     settings: dict[str, Any] = {}
+    merges_tables: bool = False
+    """Whether a table of `settings` changes the earlier profiles' by key, or else replaces it."""
 
     def merge_profile(self, later: "Profile") -> "Profile":
         return Profile(
             later.agent or self.agent,
             self.engines | later.engines,
             self.models | later.models,
-            merge_settings(self.settings, later.settings),
+            (merge_settings if later.merges_tables else operator.or_)(
+                self.settings, later.settings
+            ),
         )
 
     def list_artifacts(self) -> list[Artifact]:

@@ -23,7 +23,6 @@ from hearthline.node.updates.state import SWITCH_LOCK_FILE, UpdateState, save_st
 _AGENT_EXIT_TIMEOUT_S = DRAIN_TIMEOUT_S + 15.0
 _HUNG_AGENT_EXIT_TIMEOUT_S = 5.0
 _WATCHDOG_EXIT_TIMEOUT_S = 45.0
-"""The watchdog may wait 30 s for the gauge of an engine that it does not manage."""
 _POLL_INTERVAL_S = 0.05
 
 

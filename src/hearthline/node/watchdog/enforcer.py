@@ -25,7 +25,12 @@ from hearthline.node.abandoned_work import add_abandoned_slots, count_abandoned_
 from hearthline.node.config import EngineConfig, NodeConfig
 from hearthline.node.engine_record import WAITING_FOR_POWER, EngineRecord, Phase
 from hearthline.node.interfaces import Announcement, ConfirmationHandler, Panel
-from hearthline.node.power import PowerLease, compute_spare_watts, compute_work_watts
+from hearthline.node.power import (
+    PowerLease,
+    apply_power_limit,
+    compute_spare_watts,
+    compute_work_watts,
+)
 from hearthline.node.time_budget import (
     GAUGE_TIMEOUT_S,
     HIDDEN_WORK_TIMEOUT_S,
@@ -46,11 +51,13 @@ HANG_TIMEOUT_S = 60.0
 """A managed engine is restarted if it is unhealthy, fails all calls or ignores a cancel so long."""
 LOAD_TIMEOUT_S = 900.0
 SUSPENSION_TIMEOUT_S = 60.0
-"""A suspended managed engine is then restarted, if the lease covers one slot but not its work."""
+"""A suspended engine is then restarted, if the lease covers one slot but not its work."""
 CACHE_RESTART_DELAYS_S = (60.0, 1800.0)
 """Each engine draws its delay from this range, so that a model's homes do not restart together."""
 
 _MEASUREMENT_INTERVAL_S = 0.03
+_RESTART_CHECK_INTERVAL_S = 0.02
+"""A service manager may restart an engine during a cut, which must stop it before its load."""
 _VERIFICATION_INTERVAL_S = 5.0
 _logger = logging.getLogger(__name__)
 
@@ -88,6 +95,8 @@ class _EngineState:
     engine: WatchedEngine
     record: EngineRecord
     resumed_at: float
+    limit_watts: float = 0.0
+    """The record's value that `config` includes."""
     found_at: float = 0.0
     has_process: bool = False
     suspended_at: float = 0.0
@@ -134,8 +143,13 @@ class _EngineState:
         return self.count_slots() > 0 and not is_needed
 
     def is_restart_due(self, now: float) -> bool:
-        suspended_s = now - max(self.suspended_at, self.resumed_at)
-        return self.config.is_managed and suspended_s > SUSPENSION_TIMEOUT_S
+        return now - max(self.suspended_at, self.resumed_at) > SUSPENSION_TIMEOUT_S
+
+    def awaits_restart(self, now: float) -> bool:
+        """Whether a service manager may be starting an owner's engine after a kill."""
+        killed_at = self.record.killed_at
+        is_recent = self.record.ready_at < killed_at and now < killed_at + LOAD_TIMEOUT_S
+        return is_recent and not (self.has_process or self.config.is_managed)
 
     def get_hidden_work_end(self) -> float:
         return max(self.record.hidden_work_until, self.resumed_at + self.suspended_hidden_work_s)
@@ -188,16 +202,11 @@ class Enforcer:
                 tasks.create_task(self._verify_abandoned_work(state))
             while True:
                 now = self._get_time()
-                due_at = min(now + LEASE_CHECK_INTERVAL_S, self._lease.get_next_expiry(now))
+                is_urgent = any(state.awaits_restart(now) for state in self._states)
+                interval_s = _RESTART_CHECK_INTERVAL_S if is_urgent else LEASE_CHECK_INTERVAL_S
+                due_at = min(now + interval_s, self._lease.get_next_expiry(now))
                 await self._check_engines(now)
                 await asyncio.sleep(max(0.001, due_at - self._get_time()))
-
-    def kill_if_covered(self, index: int) -> bool:
-        """Kill that engine and return True, if the newest lease covers the load of its restart."""
-        state = self._states[index]
-        if is_covered := self._is_covered(state, 1, self._get_time()):
-            self._change_phase(state, Phase.DRAINING, signal.SIGKILL)
-        return is_covered
 
     async def _verify_abandoned_work(self, state: _EngineState) -> None:
         """Free the slots that the agent withholds, once a gauge that had failed works again."""
@@ -251,8 +260,10 @@ class Enforcer:
             state.restart_at = math.inf
         elif state.restart_at == math.inf:
             state.restart_at = now + self._rng.uniform(*CACHE_RESTART_DELAYS_S)
-        elif now > state.restart_at + CACHE_RESTART_DELAYS_S[1] * bool(state.count_slots()):
-            self.kill_if_covered(state.index)
+        else:
+            due_at = state.restart_at + CACHE_RESTART_DELAYS_S[1] * bool(state.count_slots())
+            if now > due_at and self._is_covered(state, 1, now):
+                self._change_phase(state, Phase.DRAINING, signal.SIGKILL)
 
     def _read_record(self, state: _EngineState, now: float) -> None:
         record, process_id = state.record, state.engine.find_process_id()
@@ -261,6 +272,9 @@ class Enforcer:
             state.found_at = state.resumed_at = record.verified_at = now
             state.suspended_hidden_work_s = 0.0
         record.checked_at = now
+        if state.limit_watts != record.limit_watts:
+            state.limit_watts = record.limit_watts
+            state.config = apply_power_limit(self._config.engines[state.index], state.limit_watts)
         state.has_process = process_id is not None
         is_running = state.has_process and record.phase != Phase.SUSPENDED
         if is_running:
@@ -283,7 +297,7 @@ class Enforcer:
             busy_states = [s for s in self._states if s.call_count or s.unverified_count]
             await asyncio.gather(*(self._measure_calls(state, deadline) for state in busy_states))
             is_last = self._get_time() + 2 * _MEASUREMENT_INTERVAL_S > deadline
-            if is_last or self._fits_running_lease():
+            if is_last or not busy_states or self._fits_running_lease():
                 return
             await asyncio.sleep(_MEASUREMENT_INTERVAL_S)
 
@@ -304,9 +318,13 @@ class Enforcer:
         else:  # Its exit closed every call, and only a gauge shows the effect.
             state.has_ignored_cancel = bool(active_count)
 
+    def _compute_spare_watts(self, slot_counts: Sequence[int], budget_watts: float) -> float:
+        engines = [state.config for state in self._states]
+        return compute_spare_watts(engines, slot_counts, budget_watts)
+
     def _fits_budget(self, budget_watts: float) -> bool:
         slot_counts = [state.count_slots() for state in self._states]
-        spare_watts = compute_spare_watts(self._config.engines, slot_counts, budget_watts)
+        spare_watts = self._compute_spare_watts(slot_counts, budget_watts)
         return spare_watts >= 0 or not any(slot_counts)
 
     def _fits_running_lease(self) -> bool:
@@ -323,7 +341,7 @@ class Enforcer:
         counts = [0 if other in excluded else other.count_slots() for other in self._states]
         counts[state.index] = slot_count
         budget_watts = self._lease.get_newest_watts(now)
-        return compute_spare_watts(self._config.engines, counts, budget_watts) >= 0
+        return self._compute_spare_watts(counts, budget_watts) >= 0
 
     def _acquire_power(self, state: _EngineState, slot_count: int, now: float) -> bool:
         """Act as `_is_covered`, but suspend other engines' abandoned work if that suffices."""
@@ -394,11 +412,12 @@ class Enforcer:
         is_abandoned = record.get_unverified_count() or state.suspended_hidden_work_s > 0
         has_priority = should_kill or is_load or not is_abandoned
         check_power = self._acquire_power if has_priority else self._is_covered
+        check_restart = self._acquire_power if state.config.is_managed else self._is_covered
         if check_power(state, record.suspended_count, now):
             state.call_count, state.resumed_at = record.suspended_count, now
             number = signal.SIGKILL if should_kill else signal.SIGCONT
             self._change_phase(state, Phase.DRAINING, number)
-        elif state.is_restart_due(now) and self._acquire_power(state, 1, now):
+        elif state.is_restart_due(now) and check_restart(state, 1, now):
             state.call_count, state.resumed_at = 1, now
             self._change_phase(state, Phase.DRAINING, signal.SIGKILL)
 

@@ -51,12 +51,11 @@ class DeathSignal:
     ends of a pipe use signal-driven I/O (fcntl(2)), so the closing of either one sends the signal.
     """
 
-    def __init__(self, number: signal.Signals, *, is_armed: bool = True) -> None:
+    def __init__(self, number: signal.Signals) -> None:
         self.descriptors = os.pipe()
         for descriptor in self.descriptors:
             fcntl.fcntl(descriptor, fcntl.F_SETSIG, number)
-            if is_armed:
-                arm_signal(descriptor)
+            fcntl.fcntl(descriptor, fcntl.F_SETFL, os.O_ASYNC)
 
     def set_target(self, target: int) -> None:
         """Aim the signal at `target`, as in kill(2).
@@ -73,11 +72,6 @@ class DeathSignal:
     def cancel(self) -> None:
         self.set_target(0)
         self.send_now()
-
-
-def arm_signal(descriptor: int) -> None:
-    """Make the close of a `DeathSignal`'s descriptors send its signal."""
-    fcntl.fcntl(descriptor, fcntl.F_SETFL, os.O_ASYNC)
 
 
 def set_targets(signals: Sequence[DeathSignal], targets: Sequence[int], user_id: int) -> None:

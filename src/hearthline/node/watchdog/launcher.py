@@ -17,7 +17,7 @@ from hearthline.runtime import Runtime
 _CONFIG_FILE = "watchdog.toml"
 _CHECK_INTERVAL_S = 1.0
 _EXIT_POLL_INTERVAL_S = 0.02
-_EXIT_TIMEOUT_S = 1.0
+_EXIT_TIMEOUT_S = 3.0
 _logger = logging.getLogger(__name__)
 
 

@@ -23,16 +23,15 @@ from hearthline.node.state_files import (
     lock_pid_file,
     map_engine_record,
 )
-from hearthline.node.time_budget import STOP_TIMEOUT_S
 from hearthline.node.watchdog.enforcer import Enforcer
-from hearthline.node.watchdog.exits import needs_agent_exit, needs_spawned_watchdog
-from hearthline.node.watchdog.managed_engine import ManagedEngine, find_engine_user
+from hearthline.node.watchdog.exits import start_guard
+from hearthline.node.watchdog.managed_engine import create_engine, find_engine_user
 from hearthline.node.watchdog.orphaned_calls import release_orphaned_calls
-from hearthline.node.watchdog.processes import EngineProcess, ExternalEngine
+from hearthline.node.watchdog.power_limits import watch_power_limits
+from hearthline.node.watchdog.processes import EngineProcess
 from hearthline.runtime import Runtime, read_lease_clock
 
 _FILE_CHECK_INTERVAL_S = 0.5
-_ORPHAN_EXIT_TIMEOUT_S = 30.0
 _AGENT_EXIT_TIMEOUT_S = DRAIN_TIMEOUT_S + 10.0
 _AGENT_SIGNAL_TIMEOUT_S = 1.0
 """How much later than an external watchdog the agent may get the signal of a common stop."""
@@ -71,8 +70,8 @@ async def serve_watchdog(load_config: Callable[[], NodeConfig]) -> None:
 async def serve_watchdog_until_stopped(load_config: Callable[[], NodeConfig]) -> None:
     """Act as `serve_watchdog`, but at the first cancel wait for an agent that is stopping too.
 
-    The watchdog's exit would end the calls that the agent lets finish, or leave an owner's engine
-    to the stop timer. A second cancel ends the wait.
+    The watchdog's exit would end the calls that the agent lets finish. A second cancel ends the
+    wait. A guard then takes over each owner's engine that needs one.
     """
     config = load_config()
 
@@ -83,7 +82,10 @@ async def serve_watchdog_until_stopped(load_config: Callable[[], NodeConfig]) ->
 
     async def serve_with_logs() -> None:
         async with record_logs(config.state_directory, "watchdog"):
-            await serve_watchdog(reload_config)
+            try:
+                await serve_watchdog(reload_config)
+            finally:
+                start_guard(config)
 
     serving = asyncio.create_task(serve_with_logs())
     try:
@@ -97,7 +99,7 @@ async def serve_watchdog_until_stopped(load_config: Callable[[], NodeConfig]) ->
 
 
 async def _wait_for_agent_exit(config: NodeConfig, serving: asyncio.Task[None]) -> None:
-    """Wait until a stopping agent has exited.
+    """Wait until a stopping agent has no more calls.
 
     A spawned watchdog is in the agent's process group, so it assumes that both got a signal.
     """
@@ -109,8 +111,7 @@ async def _wait_for_agent_exit(config: NodeConfig, serving: asyncio.Task[None]) 
             record.agent_phase != AgentPhase.RUNNING for record in records
         )
         timeout_s = _AGENT_EXIT_TIMEOUT_S if is_stopping else _AGENT_SIGNAL_TIMEOUT_S
-        pairs = zip(config.engines, records, strict=True)
-        if now > started_at + timeout_s or not any(needs_agent_exit(*pair, now) for pair in pairs):
+        if now > started_at + timeout_s or not any(each.uncancelled_count for each in records):
             return
         await asyncio.sleep(_EXIT_POLL_INTERVAL_S)
 
@@ -137,8 +138,7 @@ async def _watch_home(
         is_file_current = stack.enter_context(lock_pid_file(directory / WATCHDOG_PID_FILE))
         engines: list[EngineProcess] = []
         for engine_config in config.engines:
-            engine_type = ManagedEngine if engine_config.is_managed else ExternalEngine
-            engines.append(engine := engine_type(config, engine_config, runtime))
+            engines.append(engine := create_engine(config, engine_config, runtime))
             engine.record.config_digest = compute_config_digest(config)
             stack.callback(lambda e: e.close(is_record_current=is_file_current()), engine)
         panel = create_panel(config, runtime)
@@ -151,59 +151,22 @@ async def _watch_home(
             lambda: is_locked(directory / AGENT_PID_FILE),
             is_paused,
         )
-        async with asyncio.TaskGroup() as tasks:
-            enforcing = tasks.create_task(enforcer.run(relay_confirmation))
-            releasing = [
-                tasks.create_task(release_orphaned_calls(each, directory / AGENT_PID_FILE, runtime))
-                for each in engines
-            ]
-            try:
-                next_config = await _wait_for_change(
-                    config, reload_config, engines, is_file_current
-                )
-            except asyncio.CancelledError:
-                try:
-                    await _wait_for_orphaned_calls(config, engines, enforcing)
-                except TimeoutError:
-                    await _kill_busy_engines(engines, enforcer)
-                raise
-            for task in (enforcing, *releasing):
+        async with asyncio.TaskGroup() as group:
+            coroutines = (
+                enforcer.run(relay_confirmation),
+                watch_power_limits(config, engines),
+                *(release_orphaned_calls(e, directory / AGENT_PID_FILE, runtime) for e in engines),
+            )
+            tasks = list(map(group.create_task, coroutines))
+            next_config = await _wait_for_change(config, reload_config, engines, is_file_current)
+            for task in tasks:
                 task.cancel()
     return next_config
 
 
-async def _wait_for_orphaned_calls(
-    config: NodeConfig, engines: list[EngineProcess], enforcing: asyncio.Task[None]
-) -> None:
-    """Wait until the calls of an exited agent have ended.
-
-    For calls that stay charged, the stop timer would suspend an owner's engine for good.
-    """
-    external_engines = [engine for engine in engines if isinstance(engine, ExternalEngine)]
-    async with asyncio.timeout(_ORPHAN_EXIT_TIMEOUT_S):
-        while not (enforcing.done() or is_locked(config.state_directory / AGENT_PID_FILE)):
-            if not any(engine.has_orphaned_calls() for engine in external_engines):
-                return
-            await asyncio.sleep(_FILE_CHECK_INTERVAL_S)
-
-
-async def _kill_busy_engines(engines: list[EngineProcess], enforcer: Enforcer) -> None:
-    """Kill each owner's engine that still runs an exited agent's calls.
-
-    Its service manager restarts a killed engine, but nothing continues a suspended one.
-    """
-    for index, engine in enumerate(engines):
-        if isinstance(engine, ExternalEngine) and engine.has_orphaned_calls():
-            is_busy = await engine.fetch_active_count(STOP_TIMEOUT_S)
-            if is_busy and engine.record.agent_phase == AgentPhase.EXITED:
-                engine.record.has_agent_exited |= enforcer.kill_if_covered(index)
-
-
-def _is_needed_without_agent(config: NodeConfig, engines: list[EngineProcess]) -> bool:
-    return any(
-        engine.process and needs_spawned_watchdog(engine_config, engine.record, read_lease_clock())
-        for engine_config, engine in zip(config.engines, engines, strict=True)
-    )
+def _has_killed_agent(engines: list[EngineProcess]) -> bool:
+    """Return whether a running engine's agent, which is gone, has not exited cleanly."""
+    return any(each.process and each.record.agent_phase != AgentPhase.EXITED for each in engines)
 
 
 async def _wait_for_change(
@@ -216,7 +179,7 @@ async def _wait_for_change(
     while True:
         await asyncio.sleep(_FILE_CHECK_INTERVAL_S)
         if not is_locked(pid_path):
-            if config.watchdog == "spawn" and not _is_needed_without_agent(config, engines):
+            if config.watchdog == "spawn" and not _has_killed_agent(engines):
                 return None
         elif not is_file_current():
             _logger.warning("state_directory was replaced", extra={"node": config.node_id})

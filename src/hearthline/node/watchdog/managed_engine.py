@@ -23,7 +23,7 @@ from hearthline.node.engines.ollama.adapter import needs_separate_store
 from hearthline.node.http import parse_endpoint
 from hearthline.node.watchdog.kernel import DeathSignal, confine_child
 from hearthline.node.watchdog.listeners import holds_listeners, list_listeners, parse_host
-from hearthline.node.watchdog.processes import EngineProcess
+from hearthline.node.watchdog.processes import EngineProcess, ExternalEngine
 from hearthline.runtime import Runtime
 
 _MIN_RESTART_DELAY_S = 1.0
@@ -264,6 +264,10 @@ def compute_ram_cache_gib(node: NodeConfig, engine: EngineConfig) -> int:
     )
     size_gib = int(size_bytes / len(node.engines)) >> 30
     return min(size_gib, _MAX_RAM_CACHE_GIB) if size_gib >= _MIN_RAM_CACHE_GIB else 0
+
+
+def create_engine(node: NodeConfig, config: EngineConfig, runtime: Runtime) -> EngineProcess:
+    return (ManagedEngine if config.is_managed else ExternalEngine)(node, config, runtime)
 
 
 def find_engine_user(config: NodeConfig) -> pwd.struct_passwd:

@@ -6,7 +6,7 @@ It writes the agent's fields of the record only while its lock keeps a new agent
 import asyncio
 from pathlib import Path
 
-from hearthline.node.engine_record import AgentPhase, EngineRecord
+from hearthline.node.engine_record import EngineRecord
 from hearthline.node.state_files import exclude_process
 from hearthline.node.time_budget import HIDDEN_WORK_TIMEOUT_S, ORPHAN_TIMEOUT_S
 from hearthline.node.watchdog.enforcer import WatchedEngine
@@ -55,4 +55,3 @@ def _release_calls(record: EngineRecord, asked_at: float, *, is_verified: bool) 
     else:
         record.add_unverified_calls(asked_at, record.charged_count)
     record.charged_count, record.cancelled_at = 0, 0.0
-    record.has_agent_exited |= record.agent_phase == AgentPhase.EXITED

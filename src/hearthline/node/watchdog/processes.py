@@ -11,12 +11,11 @@ import psutil
 from hearthline.config import ConfigError
 from hearthline.node.abandoned_work import add_abandoned_slots, count_abandoned_slots
 from hearthline.node.config import EngineConfig, NodeConfig
-from hearthline.node.engine_record import EngineRecord, Phase, encode_error
+from hearthline.node.engine_record import EXITED_DIGEST, EngineRecord, Phase, encode_error
 from hearthline.node.engines.adapters import create_adapter
 from hearthline.node.http import parse_endpoint
 from hearthline.node.state_files import map_engine_record
 from hearthline.node.time_budget import NOTICE_S
-from hearthline.node.watchdog.exit_handover import send_continue_signals
 from hearthline.node.watchdog.listeners import (
     holds_listeners,
     is_alive,
@@ -102,7 +101,7 @@ class EngineProcess:
     def close(self, *, is_record_current: bool) -> None:
         """Stop watching. The stop timer goes on guarding any work that the engine has."""
         record = self.record
-        record.checked_at = 0.0
+        record.checked_at, record.config_digest = 0.0, EXITED_DIGEST
         if record.may_have_work(self._runtime.get_time()) and is_record_current:
             self._timer.release()
         else:
@@ -159,28 +158,10 @@ class ExternalEngine(EngineProcess):
         self._resolve_task = None if self._addresses else runtime.spawn_task(self._resolve_host())
         self._stale_id = self._read_process_id()
 
-    def has_orphaned_calls(self) -> bool:
-        """Return whether the engine may still drop calls that an exited agent has left charged."""
-        record = self.record
-        is_computing = self.process and record.charged_count and record.is_running()
-        return bool(is_computing and not record.has_agent_exited)
-
     def close(self, *, is_record_current: bool) -> None:
-        """Release the engine when the watchdog exits.
-
-        After the agent's clean exit, nothing would ever continue a suspended engine.
-        """
-        record = self.record
         if self._resolve_task:
             self._resolve_task.cancel()
-        if self.process:  # The agent must have these when it sees this exit in the record.
-            with contextlib.suppress(OSError, psutil.Error):
-                send_continue_signals(record, _list_targets(self.process), self._user_id)
         super().close(is_record_current=is_record_current)
-        if record.has_agent_exited:
-            self._timer.cancel()
-            if record.phase == Phase.SUSPENDED:
-                continue_engine(record)
 
     def _identify_process(self) -> psutil.Process:
         process_id = self._read_process_id()

@@ -1,0 +1,109 @@
+"""A home whose configured watts are below its GPU's power limit, with a mock `nvidia-smi`."""
+
+import asyncio
+import os
+import subprocess
+from asyncio import sleep
+from signal import SIGSTOP
+from types import SimpleNamespace
+
+import psutil
+import pytest
+from msgspec.structs import replace
+
+from hearthline.node.config import NodeConfig, load_node_config
+from hearthline.node.engine_record import EngineRecord
+from hearthline.node.status import read_status
+from hearthline.node.watchdog import power_limits
+from tests.support.expected_failures import expect_failure
+from tests.support.node import IDLE_WATTS, SLOT_WATTS, build_node_config
+from tests.support.waiting import wait_until
+from tests.support.watchdog import with_busy_home
+
+SCRIPT = """#!/bin/sh
+case $1 in
+    --query-compute-apps=gpu_uuid,pid) cat "{directory}/processes" ;;
+    --query-gpu=uuid,enforced.power.limit) cat "{directory}/limits" ;;
+    *) exit 2 ;;
+esac
+"""
+BUSY_WATTS = 2 * IDLE_WATTS + 3 * SLOT_WATTS
+
+
+@pytest.fixture
+def set_gpus(tmp_path, monkeypatch):
+    (program_path := tmp_path / "nvidia-smi").write_text(SCRIPT.format(directory=tmp_path))
+    program_path.chmod(0o755)
+    monkeypatch.setenv("PATH", f"{tmp_path}:{os.environ['PATH']}")
+
+    def write_replies(**replies):
+        for name, text in replies.items():
+            (tmp_path / "new").write_text(text)
+            (tmp_path / "new").replace(tmp_path / name)
+
+    return write_replies
+
+
+async def test_limit_is_the_sum_of_the_gpus_of_the_engines_processes(
+    set_gpus, tmp_path, monkeypatch
+):
+    async def wait_for_limit(expected_watts):
+        async with asyncio.timeout(60):
+            while engine.record.limit_watts != expected_watts:
+                await sleep(0.01)
+
+    monkeypatch.setattr(power_limits, "_POLL_INTERVAL_S", 0.01)
+    engine = SimpleNamespace(process=psutil.Process(), record=EngineRecord())
+    with subprocess.Popen(["cat"], stdin=subprocess.PIPE) as worker:
+        processes = f"GPU-a, {os.getpid()}\nGPU-b, {worker.pid}\nGPU-c, 1\nGPU-d, {worker.pid}\n"
+        limits = "GPU-a, 350.00\nGPU-b, 200.50\nGPU-c, 450.00\nGPU-d, [N/A]\n"
+        set_gpus(processes=processes, limits=limits)
+        task = asyncio.create_task(power_limits.watch_power_limits(build_node_config(), [engine]))
+        await wait_for_limit(550.5)
+    (tmp_path / "limits").unlink()
+    await sleep(0.2)
+    assert engine.record.limit_watts == 550.5
+    engine.process = None
+    set_gpus(limits="GPU-a, 100.00\nGPU-b, 100.00\n")
+    await wait_for_limit(200)
+    task.cancel()
+
+
+@pytest.mark.parametrize(("excess_watts", "expected_signals"), [(0, []), (1, [SIGSTOP])])
+@with_busy_home
+async def test_watchdog_counts_the_limit_instead_of_lower_watts(
+    home, excess_watts, expected_signals
+):
+    home.engine.record.limit_watts = IDLE_WATTS + 3 * SLOT_WATTS + excess_watts
+    await home.set_budget(BUSY_WATTS, 3)
+    assert home.engine.signals == expected_signals
+
+
+def test_home_offers_no_slot_while_its_gpus_limit_exceeds_the_budget(set_gpus, create_cluster):
+    def enable_watchdog(member_id, config):
+        return replace(config, watchdog="spawn") if isinstance(config, NodeConfig) else config
+
+    def count_allowed_slots():
+        return read_status(config).gpus[0].allowed_slots
+
+    set_gpus(processes="", limits="")
+    cluster = create_cluster(node_count=1, router_count=1, adjust_config=enable_watchdog)
+    config = load_node_config(cluster.state_directory / "local-node-0" / "node.toml")
+    cluster.set_power("local-node-0", 5000)
+    wait_until(count_allowed_slots)
+    set_gpus(processes=f"GPU-a, {int(config.engines[0].pid_path.read_text())}\n")
+    set_gpus(limits="GPU-a, 5001.00\n")
+    wait_until(lambda: not count_allowed_slots())
+    cluster.set_power("local-node-0", 5001)
+    wait_until(count_allowed_slots)
+    assert cluster.create_client().chat.completions.create(
+        model=config.engines[0].model, messages=[{"role": "user", "content": "Hi"}], max_tokens=2
+    )
+
+
+@expect_failure("K53: a GPU that reports no limit counts with its configured watts")
+@with_busy_home
+async def test_engine_with_too_low_watts_and_no_known_limit_stays_within_the_budget(home):
+    true_watts = 2 * BUSY_WATTS
+    await home.set_budget(true_watts - 1, 3)
+    assert home.engine.signals == [SIGSTOP]
