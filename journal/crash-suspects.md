@@ -42,3 +42,15 @@ An earlier trial of the same prototype had evenly spaced arrivals, unrelated cra
 The table stays. The single rule gives valid requests a final error after two unrelated crashes, which also counts against their tenant.
 One crash also makes each of its streams block a GPU, so a fleet of four homes refuses 26 to 36% of its valid requests instead of 1 to 3%.
 The single rule gains one thing: it finds a request that crashes engines late in its output after two crashes instead of three.
+
+## Evidence from other requests
+
+A control request shows only that an engine works now, which a crasher's victim does too. Stronger evidence already existed: the verdict on the request that caused a crash.
+Routers now share that verdict, and the crash stops counting against the other streams.
+
+| 8 homes, 7 crashing requests, 60 valid ones | Before | After |
+|---|---|---|
+| Runs in which a valid request got `engine_crashed` | 1 of 120 | 0 of 300 |
+| Runs in which one got `fleet_busy` | 2 of 120 | 3 of 300 |
+
+A stream within its first 32 tokens stays a suspect, because two crashing requests may have shared the crash, and each must fail at its second.

@@ -69,6 +69,10 @@ and never with `tools`, whose calls an engine may buffer. A visible stream is ne
 | Total time, including any wait for a node | 1 hour; for flex, after its deadline | `request_timeout`, `no_capacity` |
 | Time without a reader, for a foreground request that has no key and has not moved, unless it is flex work that was adopted while queued | 30 s | `request_cancelled` |
 
+A request that fails with two crashes within its first 32 tokens explains both. Its router tells the others, and those crashes count against no stream that was past 32 tokens.
+A third crash at a varying point on one home counts against the tenant, but the request waits for another home, if one exists.
+The second refusal comes, if possible, from a home that has completed a request and has refused none since.
+
 A request avoids a home that has lost one of its attempts, for 10 s. If that home then reports a second crash, the request waits for another
 home, whose word decides. It waits for one without power only if that crash came within 32 tokens, and only until each of the home's crashed GPUs has completed a request since the first. The router sends a control request for that.
 It never returns to that home while another is usable.

@@ -679,6 +679,8 @@ components:
           type: array
           items: {type: string}
           default: []
+        successor_hash: {type: string, default: ''}
+        rotated_at: {type: number, default: 0.0}
       required: [tenant]
     Canary:
       type: object

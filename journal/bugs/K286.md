@@ -4,7 +4,7 @@
 
 **Workaround:** Allow for that in its deadline
 
-**Details:** A flex request that two engine crashes have hit restarts up to three times for other work beside free slots, and three more after each adoption.
+**Details:** A flex request that two engine crashes have hit restarts up to three times for other work beside free slots.
 
 **Status:** partly fixed. The request completes, but its first three preemptions remain, and release 0.7.0 had none.
 That is an expected failure in `tests/node/test_suspects.py::test_flex_request_that_two_crashes_hit_is_not_preempted_beside_free_slots`.
@@ -17,10 +17,10 @@ That is an expected failure in `tests/node/test_suspects.py::test_flex_request_t
 
 **Cause:** As in [K281](K281.md). An isolated flex request gives way instead of refusing other work.
 
-**Fix:** After three preemptions, the router grants it as a suspect that excludes only other suspects. It then shares its GPU as any flex request does.
+**Fix:** After three preemptions, the router grants it as a suspect that excludes only other suspects. It then shares its GPU as any flex request does. An adopter now counts the preemptions in the record, so they do not repeat (`tests/router/test_crash_evidence.py`), and crashes that another request is proven to have caused no longer count.
 
 **Test:** `tests/simulator/test_crash_isolation.py::test_flex_request_that_two_crashes_hit_completes_beside_interactive_work`.
 
-**Cost:** It still restarts three times, and three more after an adoption. A third crash then fails it, even if another request caused that.
+**Cost:** It still restarts three times. A third crash then fails it, even if another request caused that.
 
 **Failed attempts:** None.

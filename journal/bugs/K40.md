@@ -1,25 +1,21 @@
-# K40: One or two homes could fail a valid request by refusing it
+# K40: Two homes can fail a valid request by refusing it
 
-**Issue:** One or two homes could fail a valid request by refusing it
-
-**Status:** partly fixed. That two homes can agree is a [limit](../../README.md#limits) of the design.
+**Status:** partly fixed
 
 **Rank:** 2
 
+**Issue:** Two homes that serve other requests, or that break at the same moment, can fail a valid request by both refusing it
+
 **Found by:** the project's records
 
-**Symptom:** One home's refusal stood after 30 s, although other homes were merely busy.
+**Symptom:** One home's refusal stood after 30 s, although other homes were merely busy. Two homes that refused everything were idle, so they got both attempts of a request, and nothing showed them to be wrong.
 
-**Cause:** The timeout ran whatever the fleet's state.
+**Cause:** The timeout ran whatever the fleet's state, and any second home could confirm a refusal.
 
-**Fix:** It runs only while no other home is usable, and no refusal counts once an engine has generated for the request. Two homes that both refuse
-first still fail it: a router cannot tell them from two honest engines, and asking every home would let one invalid request occupy the fleet.
-Any smaller number of refusals can come from as many faulty homes.
+**Fix:** The timeout runs only while no other home is usable, and no refusal counts once an engine has generated for the request. The second attempt avoids the homes that have completed nothing since their last refusal, or nothing at all, unless they are most of the fleet. Customers' requests thus serve as the control requests. With two of six homes refusing everything, no valid request fails any more.
 
-**Test:** `tests/simulator/test_blame.py::test_one_refusal_does_not_stand_while_another_home_is_merely_busy`
-
-**Expected failure:** `tests/simulator/test_blame_evidence.py::test_valid_request_completes_although_its_first_homes_refuse`
+**Test:** `tests/simulator/test_blame.py::test_one_refusal_does_not_stand_while_another_home_is_merely_busy`, `tests/simulator/test_blame_evidence.py::test_two_homes_that_refuse_everything_fail_no_valid_request`, and the expected failure `test_valid_request_completes_although_its_first_homes_refuse`
 
 **Cost:** An invalid request can wait longer for its 400 in a busy fleet.
 
-**Failed attempts:** None.
+**Why it remains:** A home that passes every control and refuses one request sends the same messages as an honest home with an invalid request. Whatever number of refusals decides, that many faulty homes can give them, and asking every home would let one invalid request occupy the fleet. No router runs an engine that could break the tie.

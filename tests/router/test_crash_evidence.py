@@ -5,7 +5,7 @@ from unittest.mock import Mock
 import pytest
 from msgspec.structs import replace
 
-from hearthline.journal.records import Prompt, Record
+from hearthline.journal.records import AbandonedAttempt, Prompt, Record
 from hearthline.protocol.capabilities import PromptFeatures
 from hearthline.protocol.messages import GpuInfo, GpuState, Priority
 from hearthline.router.failures import ENGINE_CRASHED
@@ -56,3 +56,13 @@ def test_equal_late_token_counts_are_no_proof_with_tools(has_tools, token_count,
         record = replace(result, node_id=f"home-{index}")
         result = retries.decide_retry(record, loss, is_adopted=False)
     assert result is ENGINE_CRASHED
+
+
+def test_adopter_does_not_isolate_flex_work_again_that_has_had_its_preemptions():
+    causes = ["preempted", *["engine_crashed"] * 2, *["preempted"] * 3]
+    attempts = tuple(AbandonedAttempt(1, "home", 0.0, cause, 100) for cause in causes)
+    histories = [
+        RetryHistory(Record("session", 1, None, abandoned_attempts=each)).get_crash_history()
+        for each in (attempts[:-1], attempts)
+    ]
+    assert [history.count for history in histories] == [2, 1]

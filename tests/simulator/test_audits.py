@@ -247,11 +247,34 @@ def test_rare_requests_that_fail_any_homes_recount_quarantine_none(monkeypatch, 
     assert not server.router.auditor.quarantines.by_home
 
 
-@expect_failure("K350: a GPU whose slots stay taken is not examined")
-@pytest.mark.parametrize("is_bad_home_busy", [False, True])
-def test_bad_home_is_quarantined_while_slots_stay_taken(is_bad_home_busy):
-    node_id, quarantined_ids, _ = run_overload(is_bad_home_busy)
-    assert quarantined_ids == [[node_id]] * 3
+@pytest.mark.parametrize("seed", range(2))
+def test_bad_home_whose_slot_is_always_taken_gets_few_further_requests(seed):
+    """An examination needs 12 canaries, and a request that takes the slot holds it for 20 s."""
+    cluster = create_cluster(
+        audits=True,
+        gpu_classes=(GpuClass("small", 1.0, 1, 3000, 10, 0.1, 50, 40),),
+        metros=(Metro(METRO, nodes=3, routers=2),),
+        seed=seed,
+        duration_s=200,
+    )
+    (node_id, home), labels = next(iter(cluster.homes.items())), []
+
+    def truncate_canary(request):
+        labels.append(request.get("fake_label"))
+        if "fake_label" not in request:
+            truncate_answer(request)
+
+    async def corrupt_busy_home():
+        await asyncio.sleep(40)
+        corrupt_home(home, truncate_canary)
+        await asyncio.sleep(110)
+
+    requests = [create_request(index, 32_000 + 150 * index, 200, 100) for index in range(780)]
+    run_requests(cluster, requests, corrupt_busy_home)
+    for server in cluster.routers.values():
+        assert list(server.router.auditor.quarantines.by_home) == [node_id]
+    third_canary_index = [index for index, label in enumerate(labels) if not label][2]
+    assert not any(labels[third_canary_index:])
 
 
 @expect_failure_if("is_corrupted", "K14: a home serves until its next examination")

@@ -10,7 +10,8 @@ from hearthline.node.scheduling.ledger import SlotLedger
 from hearthline.protocol.messages import StopReason
 from hearthline.testbed.outcomes import get_last_call, get_status
 from hearthline.testbed.scenario import GpuClass, Metro
-from tests.support.expected_failures import expect_failure
+from tests.support.background_requests import create_uniform_metro
+from tests.support.expected_failures import check_setup, expect_failure
 from tests.support.simulation.blame import (
     create_bad_request,
     intercept_runs,
@@ -44,11 +45,23 @@ def run_crashing_requests(monkeypatch, crash_delay_s, seed):
         return *split_records(run_requests(cluster, requests)), run_counts
 
 
-@expect_failure("K661: a search can end before it has asked a restarted GPU")
-def test_no_other_request_is_refused_after_engine_crashes(monkeypatch):
-    for seed in range(100):  # About one run in 15 has a refusal.
-        _, others, _ = run_crashing_requests(monkeypatch, 0.25, seed)
-        assert {get_status(record) for record in others} == {"completed"}
+@expect_failure("K661: the only GPU with free slots isolates a suspect")
+def test_request_is_accepted_beside_a_stream_that_two_unexplained_crashes_have_hit():
+    cluster = create_uniform_metro(1, 1)
+    (router_id,), (home,) = cluster.routers, cluster.homes.values()
+
+    async def crash_engine():
+        await cluster.wait_until_ready()
+        await submit_request(cluster, router_id, 900, is_background=True)
+        for delay_s in (3, 8):
+            await asyncio.sleep(delay_s)
+            report_crash(home.engines[0])
+            home.engines[0].start()
+        await asyncio.sleep(8)
+        check_setup(home.engines[0].outputs, "the request to run a third time")
+        return await submit_request(cluster, router_id, 5)
+
+    assert cluster.scheduler.run(crash_engine()).calls[0].result == "completed"
 
 
 @pytest.mark.parametrize("crash_delay_s", [0, 0.25], ids=["in prefill", "in decoding"])

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from hearthline.protocol.messages import StopReason
 from hearthline.router.requests.state import REFUSAL_CONFIRMATION_TIMEOUT_S
 from hearthline.testbed.scenario import Metro
+from tests.support.background_requests import create_uniform_metro, submit_background
 from tests.support.expected_failures import expect_failure_if
 from tests.support.simulation.blame import intercept_runs, report_crash, submit_labelled_request
 from tests.support.simulator import METRO, create_cluster, create_request, make_call, submit_request
@@ -271,3 +272,74 @@ def test_refusal_of_a_text_only_engine_is_checked_on_another_kind(monkeypatch):
     intercept_runs(monkeypatch, refuse_run)
     records = cluster.scheduler.run(submit_requests())
     assert [record.calls[0].result for record in records] == ["completed"] * 3
+
+
+@pytest.mark.parametrize("reason", [StopReason.INVALID_REQUEST, StopReason.CONTEXT_OVERFLOW])
+def test_two_homes_that_refuse_everything_fail_no_valid_request(monkeypatch, reason):
+    cluster = create_uniform_metro(6, 1, slot_count=1)
+    broken_engines = [home.engines[0] for home in cluster.homes.values()][:2]
+
+    def refuse_run(engine, label, connection):
+        if engine in broken_engines:
+            connection.refuse(reason, "refused by the test")
+        return engine in broken_engines
+
+    async def submit_requests():
+        await cluster.wait_until_ready()
+        fleet = cluster.routers[ROUTER_ID].router.fleet
+        for node_id in list(cluster.homes)[:2]:
+            fleet.set_withheld(node_id, "test", True)
+        for index in range(16):  # The other homes complete requests, and then fill up.
+            await submit_background(cluster, ROUTER_ID, 20 if index < 8 else 600)
+            await asyncio.sleep(0.2)
+        for node_id in cluster.homes:
+            fleet.set_withheld(node_id, "test", False)
+        await asyncio.sleep(5)
+        return [(await submit_request(cluster, ROUTER_ID, 5)).calls[0].result for _ in range(10)]
+
+    intercept_runs(monkeypatch, refuse_run)
+    assert cluster.scheduler.run(submit_requests()) == ["completed"] * 10
+
+
+@pytest.mark.parametrize("crashing_router_index", [0, 1])
+def test_crashes_that_other_requests_are_proven_to_cause_count_against_no_stream(
+    monkeypatch, crashing_router_index
+):
+    """Three requests of another tenant each crash the engine of one valid stream."""
+    cluster = create_uniform_metro(3, 2)
+    crashing_router_id = list(cluster.routers)[crashing_router_index]
+    fleet = cluster.routers[crashing_router_id].router.fleet
+
+    def crash_engine(engine, label, connection):
+        if is_crashing := label == "crashing":
+            connection.refuse(StopReason.ENGINE_CRASHED, "killed by the test")
+            report_crash(engine)
+            cluster.scheduler.main_process.call_later(1, engine.start)
+            for node_id in cluster.homes:
+                fleet.set_withheld(node_id, "test", False)
+        return is_crashing
+
+    def find_stream_home():
+        for node_id, home in cluster.homes.items():
+            if any(output.record.token_count > 100 for output in home.engines[0].outputs.values()):
+                return node_id
+        return None
+
+    async def submit_requests():
+        await cluster.wait_until_ready()
+        record = await submit_background(cluster, ROUTER_ID, 600)
+        for _ in range(3):
+            async with asyncio.timeout(60):
+                while not (stream_home_id := find_stream_home()):
+                    await asyncio.sleep(0.1)
+            for node_id in cluster.homes:
+                fleet.set_withheld(node_id, "test", node_id != stream_home_id)
+            crashing = await submit_background(
+                cluster, crashing_router_id, tenant="other", label="crashing"
+            )
+            assert crashing.request_id
+            await asyncio.sleep(2)
+        return await make_call(cluster, record, "fetch", ROUTER_ID, 60)
+
+    intercept_runs(monkeypatch, crash_engine)
+    assert cluster.scheduler.run(submit_requests()).result == "completed"

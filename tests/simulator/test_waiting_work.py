@@ -16,7 +16,6 @@ from tests.support.background_requests import (
     read_records,
     submit_background,
 )
-from tests.support.expected_failures import expect_failure
 from tests.support.journal_simulation import run_script
 from tests.support.simulation.blame import (
     GPU_CLASS,
@@ -176,9 +175,30 @@ def test_moved_work_leaves_the_reserved_slots_of_an_idle_gpu():
     assert cluster.scheduler.run(restore_one_home()).request_id
 
 
-@expect_failure("K481: the engine seems to work")
 def test_late_crashes_of_the_only_usable_engine_are_not_blamed_on_a_request():
-    assert crash_only_usable_engine([3, 15, 20]).error_code != "engine_crashed"
+    assert crash_only_usable_engine([3, 15, 20], restores_power=True).result == "completed"
+
+
+def test_tenant_that_crashes_the_only_usable_engine_at_varying_points_is_refused():
+    cluster = create_uniform_metro(2, 1)
+    (usable_id, other_id), (router_id,) = cluster.homes, cluster.routers
+    (engine,) = cluster.homes[usable_id].engines
+
+    async def crash_engine():
+        await cluster.set_budget(other_id, 0)
+        await cluster.wait_until_ready()
+        for _ in range(3):
+            assert (await submit_background(cluster, router_id, 900)).request_id
+            for delay_s in (2, 4, 6):
+                while not engine.outputs:
+                    await asyncio.sleep(0.1)
+                await asyncio.sleep(delay_s)
+                report_crash(engine)
+                engine.start()
+            await asyncio.sleep(3)
+        return await submit_background(cluster, router_id)
+
+    assert cluster.scheduler.run(crash_engine()).calls[0].error_code == "crash_limit_exceeded"
 
 
 def test_crashing_tenant_is_refused_although_the_only_usable_engine_completes_nothing():

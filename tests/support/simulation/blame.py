@@ -77,7 +77,7 @@ def create_metro(node_count, **scenario_fields):
     return create_cluster(metros=(metro,), gpu_classes=(GPU_CLASS,), **scenario_fields)
 
 
-def crash_only_usable_engine(delays_s):
+def crash_only_usable_engine(delays_s, *, restores_power=False):
     """Return the call that fetches the valid request which each crash has hit."""
     cluster = create_uniform_metro(2, 1)
     (usable_id, other_id), (router_id,) = cluster.homes, cluster.routers
@@ -92,6 +92,9 @@ def crash_only_usable_engine(delays_s):
             assert engine.outputs
             report_crash(engine)
             engine.start()
+        if restores_power:
+            await asyncio.sleep(60)
+            await cluster.set_budget(other_id, 10_000)
         await asyncio.sleep(60)
         return await make_call(cluster, record, "fetch", router_id, 1)
 

@@ -10,7 +10,7 @@ import contextlib
 import logging
 import math
 import zlib
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 
 import msgspec
@@ -29,9 +29,10 @@ from hearthline.router.audit.quarantines import Quarantines, redact_failure
 from hearthline.router.catalogue import Catalogue
 from hearthline.router.fleet.fleet import Fleet
 from hearthline.router.fleet.node_link import Gpu, NodeLink
+from hearthline.router.notices import broadcast_notice
 from hearthline.router.requests.attempt import Attempt
 from hearthline.router.requests.events import Completed
-from hearthline.router.rpc.methods import Method, PeerUnavailableError
+from hearthline.router.rpc.methods import Method
 from hearthline.router.rpc.peers import Peers
 from hearthline.runtime import Runtime
 
@@ -51,13 +52,12 @@ _MAX_CONTROL_ANOMALY_SHARE = 1 / 8
 """A tenant with more anomalies on other homes provokes them, so its samples prove nothing."""
 _CONTROL_HOME_COUNT = 8
 _MIN_FAILED_CONTROLS = 2
-_NOTICE_TIMEOUT_S = 2.0
 
 _logger = logging.getLogger(__name__)
 
 
 class _FailureNotice(msgspec.Struct, frozen=True):
-    """Tells another router that a GPU has failed, and that no control has confirmed that yet."""
+    """Tells another router that a GPU fails canaries, and that no verdict has been reached yet."""
 
     node_id: str
     gpu_index: int
@@ -268,7 +268,11 @@ class Auditor:
             # In an overload no slot is ever free, and a bad home would otherwise never be examined.
             is_overdue = started_at - audit.inconclusive_since > EXAMINATION_INTERVAL_S
             should_wait = audit.is_unconfirmed or is_overdue
-            failure = failure or await self._examine_gpu(audit, should_wait=should_wait)
+            failure = failure or await self._examine_gpu(
+                audit,
+                should_wait=should_wait,
+                withhold_gpu=lambda: self._withhold_everywhere(audit),
+            )
             if failure and await self._confirm_with_controls(audit, started_at):
                 if self._is_current(audit, audit.gpu):
                     reason = f"GPU {audit.gpu.index} with {audit.name}: {failure}"
@@ -285,9 +289,15 @@ class Auditor:
             audit.is_running = False
         audit.due_at = self._runtime.get_time() + self._runtime.add_jitter(delay_s)
 
-    async def _examine_gpu(self, audit: _GpuAudit, *, should_wait: bool) -> str | None:
+    async def _examine_gpu(
+        self,
+        audit: _GpuAudit,
+        *,
+        should_wait: bool,
+        withhold_gpu: Callable[[], None] = lambda: None,
+    ) -> str | None:
         audit.failure = await self.examiner.examine_gpu(
-            audit.gpu, audit.model, should_wait=should_wait
+            audit.gpu, audit.model, should_wait=should_wait, withhold_gpu=withhold_gpu
         )
         audit.examined_at, audit.has_served = self._runtime.get_time(), False
         if not audit.failure:
@@ -326,8 +336,7 @@ class Auditor:
                 self._passed_models.remove(name)  # The canaries may have become outdated since.
                 return True
             self.unconfirmed_models.add(name)
-            if self._audits.get((node_id, audit.gpu.index)) is audit:
-                self._withhold_everywhere(audit)
+            self._withhold_everywhere(audit)
             raise InconclusiveError
         if name not in self.suspended_models:
             self.suspended_models.add(name)
@@ -336,18 +345,14 @@ class Auditor:
         return False
 
     def _withhold_everywhere(self, audit: _GpuAudit) -> None:
-        """Withhold a failed GPU here, and on the other routers that its home links to."""
+        """Withhold a failing GPU here, and on the other routers that its home links to."""
+        key = audit.gpu.node.node_id, audit.gpu.index
+        if self._audits.get(key) is not audit or audit.name in self.suspended_models:
+            return
         self._set_withheld(audit.gpu, True)
-        notice = _FailureNotice(audit.gpu.node.node_id, audit.gpu.index, audit.name)
-
-        async def send_notice(metro: str, address: str) -> None:
-            with contextlib.suppress(PeerUnavailableError, TimeoutError):
-                async with asyncio.timeout(_NOTICE_TIMEOUT_S):
-                    await self._peers.call(address, _ANNOUNCE_FAILURE, notice, metro=metro)
-
+        notice = _FailureNotice(*key, audit.name)
         # Each further examination repeats the notices, so none needs a retry.
-        for metro, address in self._fleet.list_router_addresses():
-            self._runtime.spawn_task(send_notice(metro, address))
+        broadcast_notice(self._runtime, self._fleet, self._peers, _ANNOUNCE_FAILURE, notice)
 
     async def _handle_notice(self, notice: _FailureNotice) -> None:
         """Withhold the GPU until it passes an examination of this router."""

@@ -16,6 +16,8 @@ ENTRY_SCORE = 3
 ROUTINE_SCORE = 2
 FAIL_SCORE = -12
 """An examination adds canaries' scores until the sum reaches this, or one of the passing scores."""
+SUSPECT_SCORE = -2
+"""A busy GPU with this sum gets no new work until its examination ends."""
 ANOMALY_SCORE = -4
 """Wrong text scores only -1, because rounding errors can cause it."""
 CANARY_TOKENS = 32

@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import dataclasses
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import Any
 
 import msgspec
@@ -99,24 +99,38 @@ class Examiner:
         self._waiting_canaries = asyncio.Semaphore(_MAX_WAITING_CANARIES)
         self._controlled_gpus: set[Gpu] = set()
 
-    async def examine_gpu(self, gpu: Gpu, model: Model, *, should_wait: bool = False) -> str | None:
+    async def examine_gpu(
+        self,
+        gpu: Gpu,
+        model: Model,
+        *,
+        should_wait: bool = False,
+        withhold_gpu: Callable[[], None] = lambda: None,
+    ) -> str | None:
         """Return why `gpu` failed, or None if it passed. This is a sequential test.
 
         With `should_wait`, a canary that finds no free slot waits for one ahead of new work.
+        `withhold_gpu` is called when a busy GPU has begun to fail, because customers' requests
+        would take its slots between the remaining canaries.
         """
         canaries = self._runtime.rng.sample(model.canaries, len(model.canaries))
         # A home sees only a hash of the tenant, so it must not be able to guess the name.
         tenant = self._runtime.generate_secret(SECRET_BYTES).hex()
         total_score = failure_count = 0
+        is_busy = should_wait
         for index in range(_MAX_CANARY_COUNT):
+            if is_busy and total_score <= evidence.SUSPECT_SCORE and not gpu.is_withheld:
+                withhold_gpu()
+                should_wait = True
             try:
                 score, failure = await self._score_canary(
                     gpu, model, canaries[index % len(canaries)], tenant, should_wait=should_wait
                 )
             except InconclusiveError:
-                if total_score < 0 and gpu.node.is_open:
-                    continue  # A busy GPU must not shed the failures that it has had.
-                raise
+                if total_score >= 0 or not gpu.node.is_open:
+                    raise
+                is_busy = True  # A busy GPU must not shed the failures that it has had.
+                continue
             self.canary_counts["failed" if failure else "passed"] += 1
             total_score += score
             failure_count += bool(failure)

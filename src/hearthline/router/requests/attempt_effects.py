@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from hearthline.journal.clock import MAX_STEP_S
 from hearthline.journal.records import AttemptOutput
 from hearthline.protocol.messages import UNCLAIMED_TIMEOUT_S, Adopt, Grant, Priority
+from hearthline.router.failures import ENGINE_CRASHED
 from hearthline.router.placement.reservations import HOLD_S
 from hearthline.router.requests import events
 from hearthline.router.requests.abandoned_outputs import select_abandoned_outputs
@@ -198,6 +199,9 @@ class AttemptEffects:
             )
             demand = self._searches.build_demand()
             result = blame.record_loss(result, attempt, context.work, demand, attempt.ended_at)
+            if retries := context.state.retries:
+                node_id = attempt.node.node_id
+                blame.review_crashes(demand.tenant, retries, node_id, result, attempt.ended_at)
         else:
             refusing_ids = context.state.retries.blamed_node_ids if context.state.retries else ()
             blame.record_completion(attempt, context.work, result, refusing_ids)
@@ -208,3 +212,5 @@ class AttemptEffects:
         elif attempt.gpu_index is not None and isinstance(result, events.Completed):
             context.dependencies.placer.record_free_slot(attempt.node.gpus[attempt.gpu_index])
         context.handle_event(result)
+        if context.state.failure is ENGINE_CRASHED and context.state.retries:
+            blame.crash_causes.add_crashes(context.state.retries.crashes)

@@ -1,6 +1,7 @@
 """What the ends of attempts show about homes and tenants, across requests."""
 
 import dataclasses
+import math
 from collections.abc import Callable, Sequence
 
 from msgspec.structs import replace
@@ -14,10 +15,13 @@ from hearthline.router.fleet.node_link import Gpu, NodeLink
 from hearthline.router.fleet.pools import Pool
 from hearthline.router.placement.demand import Demand
 from hearthline.router.requests.attempt import Attempt
+from hearthline.router.requests.crash_causes import CrashCauses
 from hearthline.router.requests.events import AttemptLost, Completed, LossCause
 from hearthline.router.requests.retries import (
     CRASH_CAUSES,
+    MAX_CRASH_COUNT,
     MAX_STARTED_ATTEMPTS,
+    RetryHistory,
     is_refusal,
     list_crashes,
 )
@@ -29,6 +33,8 @@ _SAME_CRASH_S = 5.0
 """Attempts that one home loses to a crash within this time share that crash."""
 _MAX_COUNTED_CRASHES = 4096
 _MAX_RESERVED_NODE_COUNT = 16
+_MAX_UNPROVEN_NODE_COUNT = 64
+_PROMPT_REFUSALS = (LossCause.INVALID_REQUEST, LossCause.CONTEXT_OVERFLOW)
 _LATE_CRASH_WEIGHT = 0.25
 """A client has reason to cancel a stream that a crash has cut, so that shows even less."""
 _NODE_FAULTS = frozenset(
@@ -45,12 +51,15 @@ class Blame:
         """Callbacks that get each completed attempt, with the counts that its node claimed."""
         self.start_control: Callable[[Gpu], None] = lambda gpu: None
         """Sends a GPU a harmless request, whose completion shows that its engine works."""
+        self.crash_causes = CrashCauses()
         self._fleet = fleet
         self._admission = admission
         self._counted_crashes: dict[tuple[str, str | None], float] = {}
         """The wall time of the last crash that a cancel has counted, by tenant and node."""
         self._distrusted_node_ids: set[str] = set()
         """Each has refused a request that another completed, and has completed none since."""
+        self._refusing_node_ids: set[str] = set()
+        """Each has refused a request, and has completed none since."""
 
     def record_completion(
         self, attempt: Attempt, work: Work, completion: Completed, refusing_ids: Sequence[str]
@@ -61,6 +70,7 @@ class Blame:
         if attempt.gpu_index is not None:
             node.gpus[attempt.gpu_index].completed_at = now
         self._distrusted_node_ids.discard(node.node_id)
+        self._refusing_node_ids.discard(node.node_id)
         for node_id in refusing_ids:
             self._distrusted_node_ids.add(node_id)
             if refusing_node := self._fleet.nodes.get(node_id):
@@ -101,6 +111,18 @@ class Blame:
     def is_tenant_blocked(self, tenant: str, now: float) -> bool:
         return self._admission.get_crash_count(tenant, now) > MAX_TENANT_CRASH_COUNT
 
+    def review_crashes(
+        self, tenant: str, retries: RetryHistory, node_id: str, loss: AttemptLost, now: float
+    ) -> None:
+        """Prepare `retries` for `loss`, by dropping the crashes that other requests have caused.
+
+        A verdict that awaits another home counts against the tenant at once. It could otherwise
+        crash the only usable engine without limit.
+        """
+        retries.crashes = [c for c in retries.crashes if not self.crash_causes.is_explained(c)]
+        if retries.defers_verdict(node_id, loss):
+            self._admission.record_crash(tenant, now)
+
     def record_proven_crash(self, tenant: str, now: float) -> None:
         self._admission.record_crash(tenant, now)
 
@@ -113,7 +135,8 @@ class Blame:
         `token_count` is that of the current attempt. However many streams a crash has cut, the
         `router_count` routers together count it at most once.
         """
-        if not (crashes := list_crashes(record)) or token_count > (crashes[-1].token_count or 0):
+        crashes = list_crashes(self.crash_causes.reclassify_crashes(record))
+        if not crashes or token_count > (crashes[-1].token_count or 0):
             return
         crash, counted = crashes[-1], self._counted_crashes
         key = tenant, crash.node_id
@@ -134,6 +157,7 @@ class Blame:
         use up the attempts or to report every crash. With `has_waited`, the other nodes may stay
         busy, so a single loss no longer counts. `wall_offset_s` is wall time minus monotonic time.
         """
+        record = self.crash_causes.reclassify_crashes(record)
         attempts = record.abandoned_attempts
         crashed_ids = [lost.node_id or "" for lost in attempts if lost.cause in CRASH_CAUSES]
         groups = [_list_repeatedly_crashed_nodes(record)]
@@ -145,6 +169,7 @@ class Blame:
                 [lost.node_id or "" for lost in attempts if lost.cause in _AVOIDED_CAUSES]
             )
         groups.append(self._list_text_only_nodes(demand.model, record))
+        groups += self._list_unproven_nodes(demand.model, record)
         node_ids = self._list_sole_faulty_node(demand, record)
         for group in filter(None, groups):
             excluded_ids = (*node_ids, *group)
@@ -158,7 +183,7 @@ class Blame:
 
     def should_decline_offer(self, node_id: str, demand: Demand, record: Record) -> bool:
         """Return whether `node_id` has two crashes in `record`, and another node is usable now."""
-        node_ids = _list_repeatedly_crashed_nodes(record)
+        node_ids = _list_repeatedly_crashed_nodes(self.crash_causes.reclassify_crashes(record))
         return node_id in node_ids and self.has_other_node(demand, node_ids, must_be_usable=True)
 
     def has_other_node(
@@ -201,6 +226,8 @@ class Blame:
         """
         attempts, node = record.abandoned_attempts, self._fleet.nodes.get(node_id)
         crashes = [c for c in attempts if c.cause in CRASH_CAUSES and (c.node_id or "") == node_id]
+        if len(crashes) >= MAX_CRASH_COUNT:
+            return False
         gpus = [gpu for gpu in node.gpus if gpu.info.model == model] if node else []
         crashed_at = crashes[0].abandoned_at - wall_offset_s
         # A router that has not seen the crashes must suspect each GPU.
@@ -225,6 +252,25 @@ class Blame:
             if gpu.kind.may_serve((Capability.STRUCTURED_OUTPUT,)):
                 node_ids.pop(gpu.node.node_id, None)
         return [] if refusing_ids.isdisjoint(node_ids) else list(node_ids)
+
+    def _list_unproven_nodes(self, model: str, record: Record) -> list[list[str]]:
+        """Return the nodes that should not confirm a refusal, in groups, the least reliable first.
+
+        A home that refuses everything is idle, so it attracts the second attempt too. A group that
+        is most of the fleet shows nothing, and would leave the search too few GPUs.
+        """
+        refusing_ids = {e.node_id for e in record.abandoned_attempts if e.cause in _PROMPT_REFUSALS}
+        if not (refusing_ids and (pool := self._fleet.get_pool(model))):
+            return []
+        gpus = [gpu for gpu in pool.iterate_gpus() if gpu.node.node_id not in refusing_ids]
+        node_ids = dict.fromkeys(gpu.node.node_id for gpu in gpus)
+        proven_ids = {gpu.node.node_id for gpu in gpus if gpu.completed_at > -math.inf}
+        groups = (
+            [node_id for node_id in node_ids if node_id in self._refusing_node_ids],
+            [node_id for node_id in node_ids if node_id not in proven_ids],
+        )
+        max_count = min(len(node_ids) // 2, _MAX_UNPROVEN_NODE_COUNT)
+        return [group for group in groups if len(group) <= max_count]
 
     def _list_sole_faulty_node(self, demand: Demand, record: Record) -> tuple[str, ...]:
         """Keep the last attempt for another node, also for one that lacks power at present."""
@@ -260,6 +306,8 @@ class Blame:
 
         A trusted node loses no rank, or invalid requests could push the best nodes away.
         """
+        if loss.cause in _PROMPT_REFUSALS:
+            self._refusing_node_ids.add(node.node_id)
         is_random = loss.cause is LossCause.INVALID_OUTPUT
         if is_distrusted := not is_random and node.node_id in self._distrusted_node_ids:
             node.reputation.record_fault(now)

@@ -53,6 +53,10 @@ def _disproves_refusals(cause: str, token_count: int | None) -> bool:
     return bool(token_count) and cause not in _REFUSAL_CAUSES
 
 
+def _is_presumed_cause(loss: AttemptLost) -> bool:
+    return loss.is_tenant_blocked and loss.cause == LossCause.ENGINE_CRASHED
+
+
 def has_run(record: Record) -> bool:
     """Return whether a node has accepted the grant of an abandoned attempt."""
     return any(lost.cause != LossCause.REJECTED for lost in record.abandoned_attempts)
@@ -72,30 +76,29 @@ class RetryHistory:
     """What a request's lost attempts have shown. An adopter recovers no refusal."""
 
     __slots__ = (
-        "_crash_node_id",
-        "_crash_token_count",
         "_has_generated",
-        "_is_crash_shared",
         "_isolated_preemption_count",
         "_reclaimed_node_ids",
         "blamed_node_ids",
-        "crash_count",
+        "crashes",
         "min_context_tokens",
         "refusal",
         "refusing_node_ids",
     )
 
     def __init__(self, record: Record) -> None:
-        crashes = [lost for lost in record.abandoned_attempts if lost.cause in CRASH_CAUSES]
-        self.crash_count = len(crashes)
-        self._crash_token_count = crashes[-1].token_count if crashes else None
-        self._crash_node_id = crashes[-1].node_id if crashes else None
-        self._is_crash_shared = bool(crashes) and crashes[-1].cause != LossCause.ENGINE_CRASHED
+        self.crashes: list[AbandonedAttempt] = []
+        """The crashes that count against the request."""
+        self._isolated_preemption_count = 0
+        for lost in record.abandoned_attempts:
+            if lost.cause in CRASH_CAUSES:
+                self.crashes.append(lost)
+            elif lost.cause == LossCause.PREEMPTED:
+                self._isolated_preemption_count += self.crash_count > 1
         self._has_generated = any(
             _disproves_refusals(lost.cause, lost.token_count) for lost in record.abandoned_attempts
         )
         """An engine has accepted the request, so a refusal before any output fails nothing."""
-        self._isolated_preemption_count = 0
         self.min_context_tokens = 0
         self.refusal: Failure | None = None
         """A trusted node's refusal, which awaits a second node's."""
@@ -104,6 +107,20 @@ class RetryHistory:
         """The refusing nodes that a completion proves wrong. A schema violation is random."""
         self._reclaimed_node_ids: set[str | None] = set()
 
+    @property
+    def crash_count(self) -> int:
+        return len(self.crashes)
+
+    def defers_verdict(self, node_id: str | None, loss: AttemptLost) -> bool:
+        """Return whether `loss` is a third crash that needs another home's word.
+
+        One engine that crashes at varying points is as likely to be at fault as the request.
+        """
+        is_third = loss.cause in CRASH_CAUSES and self.crash_count == MAX_CRASH_COUNT - 1
+        is_one_home = all(crash.node_id == node_id for crash in self.crashes)
+        is_unproven = is_third and not (self._is_reproduced(loss) or _is_presumed_cause(loss))
+        return is_unproven and is_one_home and loss.has_other_node
+
     def get_crash_history(self) -> CrashHistory | None:
         """Return the crashes by which a node isolates the request.
 
@@ -111,8 +128,8 @@ class RetryHistory:
         """
         if self._isolated_preemption_count >= _MAX_ISOLATED_PREEMPTIONS:
             return _UNISOLATED_SUSPECT
-        count = self.crash_count
-        return CrashHistory(count, self._crash_token_count or 0) if count else None
+        crashes = self.crashes
+        return CrashHistory(len(crashes), crashes[-1].token_count or 0) if crashes else None
 
     def decide_retry(
         self, record: Record, loss: AttemptLost, *, is_adopted: bool
@@ -157,26 +174,30 @@ class RetryHistory:
             return loss.message == LEASE_EXPIRED_MESSAGE
         return loss.cause in (LossCause.REJECTED, LossCause.PREEMPTED)
 
-    def _record_crash(self, node_id: str | None, loss: AttemptLost) -> bool:
+    def _is_reproduced(self, loss: AttemptLost) -> bool:
+        """Return whether the crash `loss` is at the point of the previous one."""
+        if not self.crashes or (previous := self.crashes[-1]).token_count is None:
+            return False
+        is_exact = previous.cause == loss.cause == LossCause.ENGINE_CRASHED and not loss.has_tools
+        is_early = max(loss.token_count, previous.token_count) <= CRASH_START_TOKENS
+        return is_early or (is_exact and loss.token_count == previous.token_count)
+
+    def _record_crash(self, record: Record, loss: AttemptLost) -> bool:
         """Return whether the request is to blame."""
-        count, previous = loss.token_count, self._crash_token_count
-        is_shared = loss.cause != LossCause.ENGINE_CRASHED
-        has_other_cause = is_shared or self._is_crash_shared
-        is_reproduced = previous is not None and (
-            (count == previous and not has_other_cause and not loss.has_tools)
-            or max(count, previous) <= CRASH_START_TOKENS
+        node_id = record.node_id
+        # The engine may be broken, and another can show that.
+        is_same_home = bool(self.crashes) and self.crashes[-1].node_id == node_id
+        is_proven = self._is_reproduced(loss) and not (is_same_home and loss.has_other_node)
+        is_last = self.crash_count >= MAX_CRASH_COUNT - 1 and not self.defers_verdict(node_id, loss)
+        self.crashes.append(
+            AbandonedAttempt(record.attempt, node_id, loss.wall_time, loss.cause, loss.token_count)
         )
-        if node_id == self._crash_node_id and loss.has_other_node:
-            is_reproduced = False  # The engine may be broken, and another can show that.
-        self._crash_node_id, self._is_crash_shared = node_id, is_shared
-        self.crash_count, self._crash_token_count = self.crash_count + 1, loss.token_count
-        is_presumed = loss.is_tenant_blocked and loss.cause == LossCause.ENGINE_CRASHED
-        return is_reproduced or self.crash_count >= MAX_CRASH_COUNT or is_presumed
+        return is_proven or is_last or _is_presumed_cause(loss)
 
     def _find_request_fault(self, record: Record, loss: AttemptLost) -> Failure | None:
         if _is_confirmed_overflow(loss):
             return failures.OUTPUT_TOO_LARGE
-        if loss.cause in CRASH_CAUSES and self._record_crash(record.node_id, loss):
+        if loss.cause in CRASH_CAUSES and self._record_crash(record, loss):
             return failures.ENGINE_CRASHED
         if not is_refusal(loss):
             return None

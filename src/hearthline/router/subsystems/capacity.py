@@ -47,6 +47,7 @@ class Capacity:
             sheds_load=self.placer.sheds_load,
         )
         self.blame = Blame(fleet, self.admission)
+        self.blame.crash_causes.connect_peers(runtime, fleet, storage.peers)
         self.placer.is_tenant_blocked = self._is_tenant_blocked
         self.catalogue = Catalogue(fleet)
         self.catalogue.is_complete = lambda: registry.is_complete
