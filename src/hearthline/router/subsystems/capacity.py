@@ -13,6 +13,7 @@ from hearthline.router.config import RouterConfig
 from hearthline.router.fleet.fleet import Fleet
 from hearthline.router.fleet.homes import Homes
 from hearthline.router.memory_budget import MemoryBudget
+from hearthline.router.notices import share_crash_causes
 from hearthline.router.placement.placer import Placer
 from hearthline.router.prefix_copies import PrefixCopier
 from hearthline.router.registry.changes import ChangedNames
@@ -47,7 +48,7 @@ class Capacity:
             sheds_load=self.placer.sheds_load,
         )
         self.blame = Blame(fleet, self.admission)
-        self.blame.crash_causes.connect_peers(runtime, fleet, storage.peers)
+        share_crash_causes(runtime, fleet, storage.peers, self.blame.crash_causes)
         self.placer.is_tenant_blocked = self._is_tenant_blocked
         self.catalogue = Catalogue(fleet)
         self.catalogue.is_complete = lambda: registry.is_complete
