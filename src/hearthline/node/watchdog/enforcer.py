@@ -297,7 +297,9 @@ class Enforcer:
             busy_states = [s for s in self._states if s.call_count or s.unverified_count]
             await asyncio.gather(*(self._measure_calls(state, deadline) for state in busy_states))
             is_last = self._get_time() + 2 * _MEASUREMENT_INTERVAL_S > deadline
-            if is_last or not busy_states or self._fits_running_lease():
+            # Without a lease, the wait also lets the panel give its first answer.
+            is_settled = not busy_states and self._lease.is_in_force(self._get_time())
+            if is_last or is_settled or self._fits_running_lease():
                 return
             await asyncio.sleep(_MEASUREMENT_INTERVAL_S)
 
