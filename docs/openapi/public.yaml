@@ -2058,6 +2058,7 @@ components:
           x-outcome: true
           description: |
             No GPU took a flex request by its deadline, or a moved one within its total time.
+            Or the tenant's running answers exceeded the router's memory.
         - const: request_not_acknowledged
           x-statuses: [503]
           x-outcome: true

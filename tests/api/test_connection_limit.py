@@ -57,6 +57,8 @@ async def test_tenant_that_fills_the_router_is_refused_and_yields_to_another(sen
 
 
 class FakeConnection:
+    source = ""
+
     def __init__(self, limit, aborted):
         self.limit, self.aborted, self.is_serving = limit, aborted, True
 
@@ -84,18 +86,21 @@ def test_only_a_much_smaller_tenants_call_closes_a_working_connection(seed):
     assert cut_count
 
 
-@expect_failure("K50: a new connection has no tenant")
-async def test_new_connection_outlasts_a_flood_of_silent_ones(port):
+@pytest.mark.parametrize(
+    "flood_host",
+    ["127.0.0.2", pytest.param("127.0.0.1", marks=expect_failure("K50: both have one address"))],
+)
+async def test_new_connection_outlasts_a_flood_of_silent_ones(port, flood_host):
     with contextlib.ExitStack() as stack:
 
-        async def open_connection():
-            reader, writer = await asyncio.open_connection("127.0.0.1", port)
+        async def open_connection(host="127.0.0.1"):
+            reader, writer = await asyncio.open_connection("127.0.0.1", port, local_addr=(host, 0))
             stack.callback(writer.close)
             return reader, writer
 
         reader, writer = await open_connection()
         for _ in range(MAX_CONNECTION_COUNT + 20):
-            await open_connection()
+            await open_connection(flood_host)
         status_line = b""
         with contextlib.suppress(ConnectionError):
             writer.write(encode_post())

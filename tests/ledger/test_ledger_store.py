@@ -11,6 +11,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from hearthline.archive.encoding import DamagedObjectError, encode_object
+from hearthline.ledger import store as store_module
 from hearthline.ledger.records import Delta, GpuHour, add_interval, measure_intervals
 from hearthline.ledger.store import LedgerStore, format_delta_name, parse_hour
 from hearthline.objects.interface import ObjectStoreUnavailableError
@@ -133,3 +134,24 @@ async def test_merge_reads_every_page_and_keeps_one_version_of_an_hour():
     totals = (await store.read_month("2027-02")).gpus[GPU]
     assert (totals["attempts"], totals["busy_ticks"], totals["energy_j"]) == (2100, 100, 3000)
     assert len(objects.database.objects) == 2
+
+
+async def test_merge_decodes_few_rows_in_one_iteration_of_the_loop(monkeypatch):
+    """K1007."""
+    store, row_counts = LedgerStore(MemoryObjectStore(), "m", random.randbytes), [0]
+    delta = encode_object(Delta({(f"home-{i}", 0): GpuHour(busy=[0, 9]) for i in range(1200)}))
+    await store.write_delta(format_delta_name(FEBRUARY_HOUR, random.randbytes(16)), delta)
+    await store.merge_deltas()
+    await store.write_delta(format_delta_name(FEBRUARY_HOUR, random.randbytes(16)), delta)
+    decode_row = store_module._decode_row
+
+    def count_row(data):
+        row_counts[-1] += 1
+        return decode_row(data)
+
+    monkeypatch.setattr(store_module, "_decode_row", count_row)
+    merge = asyncio.create_task(store.merge_deltas())
+    while not merge.done():
+        row_counts.append(0)
+        await asyncio.sleep(0)
+    assert (sum(row_counts), max(row_counts)) == (1200, 20)

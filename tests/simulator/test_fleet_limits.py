@@ -11,6 +11,7 @@ from hearthline.registry.account_changes import RecordReachedLimits, SetRateLimi
 from hearthline.registry.changes import SetRouting
 from hearthline.registry.routing import Routing
 from hearthline.router.catalogue import Catalogue
+from hearthline.router.limits import tenant_limits
 from hearthline.router.limits.holder import LeaseHolder
 from hearthline.testbed.fake_engine.config import MODEL
 from tests.support.expected_failures import check_setup, expect_failure
@@ -326,17 +327,19 @@ def test_first_allowances_stay_within_a_limit_per_minute():
     assert measure_share(fleet, "requests_per_minute", send_load) <= 1.1
 
 
-@expect_failure("K1071: one router decides every request of a tenant with a limit")
-def test_decisions_of_a_tenant_are_spread_over_its_metro():
+@pytest.mark.parametrize("kind", LIMITS)
+@pytest.mark.parametrize(("max_rate_per_s", "holder_count"), [(1500, 1), (6, 3)])
+def test_decisions_of_a_tenant_are_spread_over_its_metro(
+    kind, max_rate_per_s, holder_count, monkeypatch
+):
+    """K1071."""
+    monkeypatch.setattr(tenant_limits, "_MAX_HOLDER_RATE_PER_S", max_rate_per_s)
     fleet, decide_request = LimitedFleet(1, router_count=3), LeaseHolder.decide_request
-
-    async def send_load():
-        await fleet.set_operator_limits(requests_per_s=100_000)
-        await fleet.send_load(20, 2)
-
     with mock.patch.object(
         LeaseHolder, "decide_request", autospec=True, side_effect=decide_request
     ) as decisions:
-        fleet.run(send_load())
+        share = measure_share(fleet, kind, lambda: fleet.send_load(20, 20))
     check_setup(decisions.call_count > 20, "over 20 decisions")
-    assert len({call.args[0] for call in decisions.call_args_list}) > 1
+    assert len({call.args[0] for call in decisions.call_args_list}) == holder_count
+    print("SHARE", kind, holder_count, share)
+    assert 0.9 <= share <= 1.1 + (11 / 200 if kind == "requests_per_s" else 0)

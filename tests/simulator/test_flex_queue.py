@@ -1,6 +1,7 @@
 """Flex work keeps its order and its stated times, and a request that fits no GPU blocks none."""
 
 import asyncio
+import collections
 
 import pytest
 from msgspec.structs import replace
@@ -8,19 +9,20 @@ from msgspec.structs import replace
 from hearthline.journal.records import Mode
 from hearthline.node.scheduling.ledger import GrantRejectedError, SlotLedger
 from hearthline.protocol.errors import Failure
-from hearthline.protocol.events import MAX_OUTPUT_BYTES
+from hearthline.router.admission import permits
 from hearthline.router.placement.prompts import build_prompt
 from hearthline.router.policy import build_policy
 from hearthline.testbed.fake_engine.config import MODEL
 from hearthline.testbed.scenario import GpuClass, Metro
 from hearthline.testbed.simulator import cluster as cluster_module
+from hearthline.testbed.simulator.usage import list_written_usage
 from tests.support.background_requests import (
     create_uniform_metro,
     list_runs,
     read_records,
     submit_background,
 )
-from tests.support.expected_failures import expect_failure
+from tests.support.expected_failures import check_setup
 from tests.support.simulator import METRO, create_cluster, make_call
 
 ROUTER_ID = f"{METRO}-router-0"
@@ -183,18 +185,33 @@ def test_admitted_prompts_fit_in_1_gib():
     assert 1.4 * admitted_count * byte_count < 1 << 30
 
 
-@expect_failure("K1643: output is charged only as it arrives")
-def test_admitted_answers_fit_in_1_gib():
-    cluster = create_uniform_metro(30, 1)
+@pytest.mark.parametrize(("answer_count", "is_failing"), [(10, False), (40, True)])
+def test_admitted_answers_fit_in_the_memory(answer_count, is_failing, monkeypatch):
+    """K1643. The memory is scaled down to 24 answers, and another tenant has one."""
+    monkeypatch.setattr(permits, "_MAX_PROTECTED_OUTPUT_BYTES", 1000)
+    monkeypatch.setattr(permits, "_OUTPUT_STEP_BYTES", 0)
+    monkeypatch.setattr(permits, "_MEMORY_PER_OUTPUT_BYTE", 1900)
+    cluster, used_bytes = create_uniform_metro(10, 1), []
+    memory = cluster.routers[ROUTER_ID].router.memory
 
-    async def start_answers():
+    async def run_answers():
         await cluster.wait_until_ready()
         await asyncio.sleep(3)
-        for index in range(260):
-            await submit_background(cluster, ROUTER_ID, 4000, label=f"r{index}")
+        await submit_background(cluster, ROUTER_ID, 1000, tenant="other", label="other")
+        for index in range(answer_count):
+            await submit_background(cluster, ROUTER_ID, 1000, label=f"r{index}")
+        check_setup(len(read_records(cluster)) > answer_count, "every request to be admitted")
+        while read_records(cluster):
+            await asyncio.sleep(0.1)
+            used_bytes.append(memory.limit_bytes - memory.free_bytes)
+        await asyncio.sleep(40)
 
-    cluster.scheduler.run(start_answers())
-    assert len(read_records(cluster)) * MAX_OUTPUT_BYTES < 1 << 30
+    cluster.scheduler.run(run_answers())
+    assert max(used_bytes) < 1.3 * memory.limit_bytes
+    statuses = collections.Counter((r.tenant, r.status) for r in list_written_usage(cluster, METRO))
+    assert statuses["other", "completed"] == 1
+    assert statuses["tenant", "completed"] >= min(answer_count, 20)
+    assert bool(statuses["tenant", "no_capacity"]) == is_failing
 
 
 @pytest.mark.parametrize(("prompt_tokens", "expected_class"), [(5000, "fast"), (300, "medium")])

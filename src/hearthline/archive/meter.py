@@ -31,6 +31,10 @@ _HOUR_MINUTES = HOUR_S // MINUTE_S
 _RANGE_CHECK_INTERVAL_S = 60.0
 _PAUSE_PER_ROW_S = 5e-6
 """About the CPU time of a row, so that a load or a query takes at most half of the core."""
+_QUERIED_ROW_SHARE = 0.5
+"""A row that a query sums takes this share of that time."""
+_MAX_OPEN_RANGES = 4 * MAX_CONCURRENT_CALLS
+"""The limit on the ranges whose rows all queries hold. They take turns for each range."""
 _MIN_PAUSE_S = 0.002
 _ROWS_PER_STEP = 500
 
@@ -62,6 +66,7 @@ class UsageMeter:
         self._costs = collections.defaultdict[tuple[int, str], dict[str, int]](dict)
         """Costs in nano-USD, by month and tenant, and then by scope."""
         self._pending_pause_s = 0.0
+        self._range_slots = asyncio.Semaphore(_MAX_OPEN_RANGES)
         self._chunk_lock = asyncio.Lock()
         """Queries sum one chunk at a time, because concurrent pauses would limit nothing."""
 
@@ -105,7 +110,7 @@ class UsageMeter:
                     for start in range(0, len(rows), _ROWS_PER_STEP):
                         step_rows = rows[start : start + _ROWS_PER_STEP]
                         add_results(sums, query.select_rows(step_rows))
-                        await self._pause(len(step_rows))
+                        await self._pause(_QUERIED_ROW_SHARE * len(step_rows))
 
         async def add_range(log_range: LogRange) -> None:
             if log_range not in self._damaged_counts:
@@ -115,7 +120,8 @@ class UsageMeter:
             if self._damaged_counts[log_range]:
                 raise DamagedObjectError(f"a log entry of {log_range} is damaged")
             path = self._totals.get_tenant_rows_path(log_range)
-            await add_chunks(await read_chunks(self.archive.objects, path, tenant))
+            async with self._range_slots:
+                await add_chunks(await read_chunks(self.archive.objects, path, tenant))
 
         def has_whole_hours(merged: LogRange) -> bool:
             bounds = query.start_minute, query.end_minute
@@ -213,7 +219,7 @@ class UsageMeter:
             for scope in list_scopes(row.key_id, row.project_id):
                 costs[scope] = costs.get(scope, 0) + row.cost_nano_usd
 
-    async def _pause(self, row_count: int) -> None:
+    async def _pause(self, row_count: float) -> None:
         self._pending_pause_s += row_count * _PAUSE_PER_ROW_S
         if self._pending_pause_s >= _MIN_PAUSE_S:
             pause_s, self._pending_pause_s = self._pending_pause_s, 0.0

@@ -1,7 +1,6 @@
 """One tenant's usage by time, as its admin key reads it."""
 
 import enum
-import operator
 from collections.abc import Iterable
 
 import msgspec
@@ -54,14 +53,22 @@ class UsageQuery(msgspec.Struct, frozen=True):
 
     def select_rows(self, rows: Iterable[Row]) -> Iterable[Row]:
         """Yield the rows that match, each with its group in the result."""
+        start, end, width = self.start_minute, self.end_minute, self.bucket_minutes
+        for name, values in self.filters.items():
+            rows = [row for row in rows if getattr(row[0], name) in values]
+        by_key, by_project, by_model, by_tier = (
+            name in self.group_fields for name in Group.__struct_fields__[1:]
+        )
         for group, counts in rows:
-            if self.start_minute <= group.minute < self.end_minute and all(
-                getattr(group, name) in values for name, values in self.filters.items()
-            ):
-                minute = max(self.start_minute, group.minute - group.minute % self.bucket_minutes)
-                names = Group.__struct_fields__[1:]
-                fields = (getattr(group, n) if n in self.group_fields else None for n in names)
-                yield Group(minute, *fields), counts
+            if start <= (minute := group.minute) < end:
+                result = Group(
+                    max(start, minute - minute % width),
+                    group.key_id if by_key else None,
+                    group.project_id if by_project else None,
+                    group.model if by_model else None,
+                    group.tier if by_tier else None,
+                )
+                yield result, counts
 
 
 class TooManyResultsError(Exception):
@@ -69,12 +76,14 @@ class TooManyResultsError(Exception):
 
 
 def add_rows(sums: dict[Group, Counts], rows: Iterable[Row]) -> None:
-    astuple = msgspec.structs.astuple
     for group, counts in rows:
-        total = sums.get(group)
-        sums[group] = (
-            Counts(*map(operator.add, astuple(total), astuple(counts))) if total else counts
-        )
+        if not (total := sums.get(group)):
+            total = sums[group] = Counts()
+        total.requests += counts.requests
+        total.prompt_tokens += counts.prompt_tokens
+        total.cached_tokens += counts.cached_tokens
+        total.completion_tokens += counts.completion_tokens
+        total.cost_nano_usd += counts.cost_nano_usd
 
 
 def add_results(sums: dict[Group, Counts], rows: Iterable[Row]) -> None:

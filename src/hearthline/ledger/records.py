@@ -83,7 +83,12 @@ class Delta(msgspec.Struct, omit_defaults=True):
     """The number of streams, by `StreamResult`."""
 
 
-class Hour(Delta, omit_defaults=True):
+class Hour(msgspec.Struct, omit_defaults=True):
+    """The sum of an hour's deltas."""
+
+    gpus: dict[GpuKey, msgspec.Raw] = {}
+    """Each `GpuHour`. Decoding all at once would block a router."""
+    streams: dict[str, float] = {}
     delta_names: set[str] = set()
     """The names of the deltas that the hour includes."""
 

@@ -39,13 +39,10 @@ from hearthline.objects.interface import MAX_LIST_COUNT, ObjectStore
 
 DELTA_NAME_PATTERN = r"^[0-9]{8}-[0-9a-f]{32}\Z"
 
-_ROWS_PER_STEP = 200
+_ROWS_PER_STEP = 20
 """A merge yields to the event loop after this many rows."""
 _T = TypeVar("_T")
-
-
-class _RawHour(msgspec.Struct):
-    gpus: dict[GpuKey, msgspec.Raw] = {}
+_decode_row = msgspec.msgpack.Decoder(GpuHour).decode
 
 
 def format_delta_name(hour: int, secret: bytes) -> str:
@@ -131,9 +128,9 @@ class LedgerStore:
                 if index.hour_paths[hour] == path:
                     break
                 path = index.hour_paths[hour]
-            rows = decode_object(path, stored and stored.data, _RawHour).gpus
+            rows = decode_object(path, stored and stored.data, Hour).gpus
             return {
-                (hour, key[1]): msgspec.msgpack.decode(raw, type=GpuHour).compute_totals()
+                (hour, key[1]): _decode_row(raw).compute_totals()
                 for key, raw in rows.items()
                 if key[0] == node_id
             }
@@ -169,11 +166,10 @@ class LedgerStore:
             if not new_paths:
                 break
             previous_count = len(content.delta_names)
-            await _add_totals(month, content, -1)
-            await self._add_deltas(content, new_paths)
+            added = await self._sum_deltas(content, new_paths)
             if len(content.delta_names) == previous_count:
                 break
-            await _add_totals(month, content, 1)
+            await _add_to_hour(month, content, added)
             name = f"{len(content.delta_names)}-{self._generate_secret(8).hex()}"
             month.hour_paths[hour] = path = f"{self._directory}/hours/{hour}/{name}"
             month.streams[hour] = content.streams
@@ -186,16 +182,21 @@ class LedgerStore:
         other_paths = sorted(set(delta_paths).difference(merged_paths))
         return [each for each in other_paths if await self._objects.get_object(each)]
 
-    async def _add_deltas(self, content: Hour, paths: Sequence[str]) -> None:
-        """Skip a damaged delta, and an absent one, which another merge has committed."""
+    async def _sum_deltas(self, content: Hour, paths: Sequence[str]) -> Delta:
+        """Return the sum of the deltas, and add their names to `content`.
+
+        Skip a damaged delta, and an absent one, which another merge has committed.
+        """
+        total = Delta()
         for start in range(0, len(paths), MAX_CONCURRENT_CALLS):
             group = paths[start : start + MAX_CONCURRENT_CALLS]
             objects = await map_concurrently(self._objects.get_object, group)
             for path, stored in zip(group, objects, strict=True):
                 if stored:
                     with contextlib.suppress(DamagedObjectError):
-                        await _add_delta(content, decode_object(path, stored.data, Delta))
+                        await _add_delta(total, decode_object(path, stored.data, Delta))
                         content.delta_names.add(_get_name(path))
+        return total
 
     async def _delete_old_versions(self, hour: int, path: str | None, delta_count: int) -> None:
         """Delete the versions of `hour` that `path` has replaced.
@@ -224,7 +225,7 @@ class LedgerStore:
         return await self._objects.replace_object(path, data, version)
 
 
-async def _add_delta(content: Hour, delta: Delta) -> None:
+async def _add_delta(content: Delta, delta: Delta) -> None:
     def add_row(key: GpuKey, row: GpuHour) -> None:
         if (known_row := content.gpus.setdefault(key, row)) is not row:
             known_row.merge_row(row)
@@ -233,11 +234,16 @@ async def _add_delta(content: Hour, delta: Delta) -> None:
     await _visit_rows(delta.gpus.items(), add_row)
 
 
-async def _add_totals(month: Month, content: Hour, factor: int) -> None:
-    def add_row(key: GpuKey, row: GpuHour) -> None:
-        add_counts(month.gpus.setdefault(key, {}), row.compute_totals(), factor)
+async def _add_to_hour(month: Month, content: Hour, delta: Delta) -> None:
+    def add_row(key: GpuKey, added: GpuHour) -> None:
+        row = _decode_row(content.gpus[key]) if key in content.gpus else GpuHour()
+        add_counts(totals := month.gpus.setdefault(key, {}), row.compute_totals(), -1)
+        row.merge_row(added)
+        add_counts(totals, row.compute_totals())
+        content.gpus[key] = msgspec.Raw(msgspec.msgpack.encode(row))
 
-    await _visit_rows(content.gpus.items(), add_row)
+    add_counts(content.streams, delta.streams)
+    await _visit_rows(delta.gpus.items(), add_row)
 
 
 async def _visit_rows(

@@ -137,6 +137,9 @@ NO_CAPACITY = Failure(503, "no_capacity", "The request had to wait, and no GPU t
 ENGINE_CRASHED = Failure(
     400, "engine_crashed", "The request crashes engines. Check its schema, tools and parameters."
 )
+OUTPUT_OVER_MEMORY = replace(
+    NO_CAPACITY, message="This tenant's running answers exceeded the router's memory."
+)
 OUTPUT_TOO_LARGE = Failure(
     400, "output_too_large", f"The output exceeds {MAX_OUTPUT_BYTES} bytes. Lower max_tokens."
 )

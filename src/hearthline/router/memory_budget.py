@@ -7,6 +7,8 @@ LIMIT_FACTOR = 2.5
 
 _QUEUED_SHARE = 0.7
 """Queued work can stay for hours, so it leaves the rest of the limit to calls and streams."""
+_MAX_EXCESS_SHARE = 0.25
+"""How far running answers may grow beyond the limit. The default then stays under 1 GiB."""
 _THRESHOLD = DynamicThreshold(1)
 
 
@@ -36,6 +38,15 @@ class MemoryPart(SharedBudget):
     @property
     def has_free_bytes(self) -> bool:
         return self._whole.free_bytes > self._reserved_bytes
+
+    def is_exhausted_by(self, tenant: str) -> bool:
+        """Return whether the whole limit is far exceeded, and `tenant` holds much of this part."""
+        whole = self._whole
+        if whole.free_bytes >= -_MAX_EXCESS_SHARE * whole.limit_bytes:
+            return False
+        tenant_bytes, part_bytes = self.amounts.get(tenant, 0), sum(self.amounts.values())
+        is_large_part = 4 * part_bytes >= whole.limit_bytes
+        return is_large_part and 2 * tenant_bytes >= max(self.amounts.values())
 
     def has_capacity(self, tenant: str, amount: int) -> bool:
         free_bytes = self._whole.free_bytes - self._reserved_bytes

@@ -29,6 +29,8 @@ _MEMORY_PER_PROMPT_BYTE = 1.4
 _MEMORY_PER_OUTPUT_BYTE = 2
 _OUTPUT_STEP_BYTES = 8 << 10
 """Output is charged ahead in such steps."""
+_MAX_PROTECTED_OUTPUT_BYTES = 128 << 10
+"""An answer up to this size never fails for lack of memory."""
 _MAX_RESERVED_LOGPROB_TOKENS = 1024
 _MAX_QUEUED_PROMPT_BYTES = 32 << 20
 """Beyond this, a tenant's waiting flex requests keep their prompts only in the journal."""
@@ -177,10 +179,24 @@ class AdmissionPermit:
         self._update_resident_bytes()
 
     def record_output(self, byte_count: int) -> None:
-        """Charge the output so far. No limit fails a request, but new ones are refused."""
+        """Charge the output so far."""
         if byte_count > self._charged_output_bytes:
             self._charged_output_bytes = byte_count + _OUTPUT_STEP_BYTES
             self._update_resident_bytes()
+
+    def release_excess_output(self, byte_count: int) -> bool:
+        """Return whether the request must fail, because answers have exhausted the memory.
+
+        Its output is then no longer charged, so that no more requests fail than necessary.
+        """
+        if byte_count <= _MAX_PROTECTED_OUTPUT_BYTES:
+            return False
+        allocations, is_flex = self._allocations, self.demand.priority is Priority.FLEX
+        resident = allocations.flex_resident if is_flex else allocations.resident
+        if is_exhausted := resident.is_exhausted_by(self.demand.tenant):
+            self._charged_output_bytes = 0
+            self._update_resident_bytes()
+        return is_exhausted
 
     def wait_for_commit_turn(self, callback: Callable[[], None]) -> None:
         """Call `callback` when a flex request may commit its creation, which may be at once."""

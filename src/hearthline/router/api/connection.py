@@ -88,6 +88,7 @@ class ClientConnection(Channel):
         "_serve_request",
         "call",
         "is_reused",
+        "source",
         "task",
         "timeout_at",
         "upload",
@@ -108,6 +109,7 @@ class ClientConnection(Channel):
         self.upload: Upload | None = None
         """The body of `call`, if that `is_upload`."""
         self.is_reused = self._has_served = False
+        self.source = ""
         self.timeout_at = gate.get_time() + INPUT_TIMEOUT_S
         self._gate = gate
         self._limit = limit
@@ -132,6 +134,7 @@ class ClientConnection(Channel):
         return self._gate.standby
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self.source = (transport.get_extra_info("peername") or ("",))[0]
         self._limit.add_connection(self)
         super().connection_made(transport)
 

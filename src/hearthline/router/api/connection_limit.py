@@ -11,6 +11,9 @@ _RESERVE_DIVISOR = 64
 
 
 class Connection(Protocol):
+    source: str
+    """The client's address."""
+
     @property
     def is_serving(self) -> bool:
         """Whether a handler is running for this connection."""
@@ -32,6 +35,9 @@ class ConnectionLimit:
         """Least recently used first."""
         self._anonymous = OrderedDict[Connection, None]()
         """The idle connections that have presented no valid key, which `_idle` omits."""
+        self._anonymous_by_source: dict[str, OrderedDict[Connection, None]] = {}
+        self._largest_source = ""
+        """The source with the most of them, as of each source's latest connection."""
         self._working: dict[str, dict[Connection, None]] = {}
         """Each tenant's working connections, oldest first."""
 
@@ -41,17 +47,26 @@ class ConnectionLimit:
         At the limit, close the least recently used of the larger group of idle connections.
 
         So a flood without a key leaves the tenants half of the idle connections, and the tenants'
-        idle connections cannot displace a new one before it has sent its headers.
+        idle connections cannot displace a new one before it has sent its headers. Nor can a flood
+        from another address.
         """
         if len(self.connections) >= self._max_count and (self._idle or self._anonymous):
-            larger_group = max(self._idle, self._anonymous, key=len)
-            next(iter(larger_group)).abort()
+            group = max(self._idle, self._anonymous, key=len)
+            flood = self._anonymous_by_source.get(self._largest_source)
+            next(
+                iter(flood if flood and len(flood) > 1 and group is self._anonymous else group)
+            ).abort()
         self.mark_idle(connection, is_anonymous=True)
 
     def mark_idle(self, connection: Connection, *, is_anonymous: bool) -> None:
         self.remove_connection(connection)
         self.connections[connection] = None
         (self._anonymous if is_anonymous else self._idle)[connection] = None
+        if is_anonymous:
+            groups = self._anonymous_by_source
+            (group := groups.setdefault(connection.source, OrderedDict()))[connection] = None
+            if len(group) > len(groups.get(self._largest_source, ())):
+                self._largest_source = connection.source
 
     def mark_working(self, connection: Connection, tenant: str) -> bool:
         """Return whether `tenant` gets a further working connection, by max-min fairness.
@@ -75,7 +90,11 @@ class ConnectionLimit:
     def remove_connection(self, connection: Connection) -> None:
         if (tenant := self.connections.pop(connection, None)) is None:
             self._idle.pop(connection, None)
-            self._anonymous.pop(connection, None)
+            if connection in self._anonymous:
+                del self._anonymous[connection]
+                del (group := self._anonymous_by_source[connection.source])[connection]
+                if not group:
+                    del self._anonymous_by_source[connection.source]
         elif len(connections := self._working[tenant]) > 1:
             del connections[connection]
         else:

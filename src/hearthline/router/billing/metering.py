@@ -51,7 +51,8 @@ _SPEND_TIMEOUT_S = 1.5
 _IDLE_TIMEOUT_S = 6 * 3600.0
 _SCAN_INTERVAL_S = 10.0
 _SCAN_IDLE_TIMEOUT_S = 120.0
-_MAX_RUNNING_QUERIES = 4
+_MAX_RUNNING_QUERIES = 16
+"""Each holds up to `MAX_RESULT_COUNT` results, which is 4 MB."""
 _TOO_MANY_RESULTS = Failure(
     400,
     "invalid_request",

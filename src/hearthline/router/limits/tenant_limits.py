@@ -1,10 +1,11 @@
 """Applies the limits to this router's clients. One router of the metro decides for each tenant.
 
 Otherwise each router would admit a whole burst. If neither that router nor its standby answers,
-this one becomes a holder itself.
+this one becomes a holder itself. So it does for a tenant with too many requests for one holder.
 """
 
 import asyncio
+import collections
 import contextlib
 import math
 from collections import OrderedDict
@@ -39,6 +40,10 @@ _TIMEOUTS_S = (0.1, 0.04)
 """The timeouts of the holder and its standby. Together they are below `TARGET_BUSY_REPLY_S`."""
 _LEASE_POLL_INTERVAL_S = 0.08
 """For a request that needs the next lease. Its whole wait can exceed `FIRST_LEASE_TIMEOUT_S`."""
+_MAX_HOLDER_RATE_PER_S = 1500
+"""A tenant's admitted requests that one holder decides, which takes a fifth of its core."""
+_OWN_DECISIONS_S = 10.0
+"""How long a router decides by itself after its share of that rate was exceeded."""
 _MAX_BLOCK_S = 0.2
 _MAX_STATUS_COUNT = 20_000
 _COST_TIMEOUT_S = 2.0
@@ -86,6 +91,9 @@ class TenantLimits:
         self._statuses = OrderedDict[str, tuple[dict[str, RateStatus], float]]()
         """The statuses of each API key's last request at this router, and their time, by key hash.
         """
+        self._admission_counts, self._counted_second = collections.Counter[str](), 0
+        self._own_decision_ends: dict[str, float] = {}
+        """The time until which this router is a holder of each tenant with a high rate."""
         peers.register_handler(_DECIDE, self._answer_decision)
         peers.register_handler(_REFUND, self._answer_refund)
         peers.register_handler(_SET_COST, self._answer_cost)
@@ -133,6 +141,7 @@ class TenantLimits:
             self._remember_decision(submission, decision)
         if decision.failure:
             return await self._open_repeat(submission, decision.failure)
+        self._count_admission(charge.tenant)
         submission = msgspec.structs.replace(
             submission, reserved_tokens=decision.output_tokens, reservation=decision.reservation
         )
@@ -148,6 +157,17 @@ class TenantLimits:
         if handle.is_repeat:
             self._start_refund(address, charge, decision)
         return handle
+
+    def _count_admission(self, tenant: str) -> None:
+        now = self._runtime.get_time()
+        if int(now) != self._counted_second:
+            self._admission_counts.clear()
+            self._counted_second = int(now)
+            self._own_decision_ends = {k: e for k, e in self._own_decision_ends.items() if e > now}
+        self._admission_counts[tenant] += 1
+        router_count = len(self._dependencies.membership.members)
+        if self._admission_counts[tenant] * router_count > _MAX_HOLDER_RATE_PER_S:
+            self._own_decision_ends[tenant] = now + _OWN_DECISIONS_S
 
     def _can_wait(self, submission: Submission) -> bool:
         """Return whether most of the time for its first token, and for a refusal, still remains."""
@@ -228,7 +248,11 @@ class TenantLimits:
         """Return the holder's address too."""
         block = None if charge.is_batch else self._blocks.pop(charge.tenant, None)
         request = charge, max_output_tokens, block.refused_count if block else 0
-        for address, timeout_s in zip(self._rank_holders(charge.tenant), _TIMEOUTS_S, strict=False):
+        is_own = self._runtime.get_time() < self._own_decision_ends.get(charge.tenant, -math.inf)
+        holders = (
+            [] if is_own and not self._holder.is_stopping else self._rank_holders(charge.tenant)
+        )
+        for address, timeout_s in zip(holders, _TIMEOUTS_S, strict=False):
             if address == self._link_address:
                 break
             with contextlib.suppress(PeerUnavailableError, TimeoutError):

@@ -173,8 +173,14 @@ class OwnedRequest:
     def handle_tick(self, now: float, tick: events.Tick) -> None:
         is_healthy = self._attempts.check_progress(now)
         self._searches.record_wait(now)
-        if attempt := self._attempts.current:
-            self.context.permit.record_output(attempt.output_bytes)
+        if (attempt := self._attempts.current) and not self.state.failure:
+            permit = self.context.permit
+            permit.record_output(attempt.output_bytes)
+            if self.state.phase is Phase.RUNNING and permit.release_excess_output(
+                attempt.output_bytes
+            ):
+                self.handle_event(events.Failed(failures.OUTPUT_OVER_MEMORY))
+                return
         self.handle_event(tick)
         if attempt and is_healthy and self.state.phase is Phase.RUNNING:
             first_due_at = math.inf if attempt.events else attempt.predicted_at
