@@ -160,7 +160,7 @@ Doubling all the way gave 9.3, but costs a reader without a cache two more round
 | Decisions for one tenant with a limit | 3,600 in each of three entries, if it has 40% of the load | 3,600 | 1.7, 15 | 0.42 |
 | | | 7,000 | 75, 497 | 0.55 |
 
-**That tenant's holder is the second limit** ([K1071](bugs/K1071.md)), because it also serves its own streams.
+**That tenant's holder was the second limit**, until [K1071](bugs/K1071.md) spread its decisions, because it also serves its own streams.
 A journal stores 675 claims a second at the target. `scripts/claims-benchmark --claims-per-s 675` gave a day of them 198 MB, and 0.07 to 0.09% of new keys needed the store.
 
 If every tenant has a limit, each router renews leases with up to 60 coordinators twice a second. That bounds a coordinator at 1,200 calls a second, or about a quarter of its core. This is computed:

@@ -16,6 +16,6 @@
 
 **Fix:** The generated frontend has `tcp-ut 30s`. The same run is now billed 1,843 tokens for 25 received.
 
-**Why it remains:** A router sees only the acknowledgements of the load balancer. A shorter timeout would cut the streams of clients that recover. No test runs the remainder, which needs a network namespace.
+**Why it remains:** A router sees only the acknowledgements of the load balancer. A shorter timeout would cut the streams of clients that recover.
 
-**Test:** `tests/operations/test_generated_balancer.py::test_frontend_closes_a_silent_client_and_identifies_itself`
+**Test:** `tests/operations/test_generated_balancer.py::test_frontend_closes_a_silent_client_and_identifies_itself`, and `test_router_cannot_write_far_ahead_of_a_silent_client` for the open part

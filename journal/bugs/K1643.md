@@ -1,19 +1,17 @@
 # K1643: A burst of long answers can grow beyond a router's memory limit
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 2
 
-**Issue:** Hundreds of answers of several MiB that start together can take a router beyond its 1 GiB
-
-**Workaround:** Set a token limit for the model
-
 **Found by:** the work on [K24](K24.md)
 
-**Symptom:** Output is charged as it arrives, and new requests are then refused. But hundreds of answers that start together can each still grow to 4 MiB. This is reasoned, and has not been seen.
+**Symptom:** Output is charged as it arrives, and new requests are then refused. But hundreds of answers that started together could each still grow to 4 MiB. This was reasoned, and then simulated.
 
-**Cause:** An accepted request must finish, and at admission a short answer and a long one look the same.
+**Cause:** At admission a short answer and a long one look the same. Reserving each answer's largest size would refuse a router's ordinary load.
 
-**Fix:** None. Reserving each answer's largest size would refuse a router's ordinary load.
+**Fix:** Once a router holds a quarter more than its limit, answers over 128 KiB fail with `no_capacity`, unbilled. That affects only the tenants that hold at least half as much as the largest, and only as many answers as restore the bound.
 
-**Test:** `tests/simulator/test_flex_queue.py::test_admitted_answers_fit_in_1_gib` is an expected failure.
+**Cost:** Those answers fail although the machine may have more memory. A higher `api_memory_limit_mib` avoids that.
+
+**Test:** `tests/simulator/test_flex_queue.py::test_admitted_answers_fit_in_the_memory`

@@ -17,5 +17,6 @@
 **Why it remains:** A killed router reports nothing. Its requests are in the journal, but only a settlement shows that no more of them will commit.
 
 **Failed attempts:** Release 0.9.0 freed such a lease after a timeout, and billed twice the limit.
+Smaller leases only shrink the loss. With a tenth and 3% of the remainder instead of a third, the test billed 85% and 88%. But a burst of 90 cents under a limit of 180 then had 72 and 42 admitted instead of all ([K1664](K1664.md)).
 
 **Test:** `tests/simulator/test_fleet_limits.py::test_spending_survives_a_restart_of_every_router`, which passed on release 0.9.0. `test_routers_that_stop_in_order_return_their_leases` shows the fix. `test_spend_limit_is_not_exceeded_just_after_a_restart_of_every_router` bounds the spending with the same timing.

@@ -23,3 +23,14 @@ A request whose client receives nothing is not billed, but its home has done the
 **Test:** `tests/ledger/test_observations.py::test_gpu_that_passes_probes_and_fails_customers_is_unpaid_until_it_serves_one`, `tests/router/test_recounts.py::test_padding_is_not_paid`
 
 **Failed attempts:** Counting with the model's tokenizer ended the pay for claimed tokens without text, but real text passes it. Replaying customers' prompts would disclose them to further homes.
+
+A prototype limited each home's paid output to a multiple of the other homes' mean for the same tenant, model and prompt size. It ran on the usage of 1,500 simulated requests on 12 homes, with two seeds. The tenant had two system prompts, and answers of 10 or 300 tokens on average.
+
+| Traffic | Limit | Least pay of an honest home | Pay for threefold padding |
+|---|---|---|---|
+| Lengths independent of the system prompt | 1.25 times | 98% | Up to 162% |
+| | 2 times | 100% | Up to 259% |
+| One system prompt for each length | 1.25 times | 52% | Up to 300% |
+| | 2 times | 82% | Up to 300% |
+
+Prefix affinity sends each kind of prompt to its own homes. So honest homes with the long answers lost up to half of their pay, and the home with the short ones could still pad freely. It was not kept.
