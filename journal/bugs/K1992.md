@@ -20,4 +20,4 @@
 
 **Failed attempts:** None.
 
-**Test:** `tests/simulator/test_spend_conservation.py::test_stopped_request_is_no_refusal`
+**Test:** `tests/simulator/test_spend_conservation.py::test_stopped_request_is_no_refusal`, and `test_stopped_stream_runs_again_once_the_limit_is_raised` for the open part

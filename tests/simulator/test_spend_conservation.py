@@ -13,7 +13,7 @@ from hearthline.router.catalogue import Catalogue
 from hearthline.testbed.fake_engine.config import MODEL
 from hearthline.testbed.scenario import GpuClass, Metro
 from hearthline.testbed.simulator.usage import list_written_usage
-from tests.support.expected_failures import expect_failure
+from tests.support.expected_failures import check_setup, expect_failure
 from tests.support.simulation.restores import commit_change
 from tests.support.sweep.fleet import Fleet
 from tests.support.sweep.money import close_stream
@@ -537,3 +537,22 @@ def test_closed_streams_are_withheld_and_not_stopped(fields):
         assert await fetch_statuses(tenant, request_ids) == [200] * 4
 
     assert tenant.run(send_traffic) == 120
+
+
+@expect_failure("K1992: the key of a stopped stream keeps its failure")
+def test_stopped_stream_runs_again_once_the_limit_is_raised():
+    tenant = SpendingTenant(1, limit_cents=60)
+    body = {"model": MODEL, "input": "hi", "fake_output_tokens": 2000, "stream": True}
+
+    async def read_status(key):
+        reply = await tenant.fleet.call(tenant.select_router(), "POST", "responses", body, key=key)
+        return reply.body.get("status")
+
+    async def send_traffic():
+        keys = [f"key-{index}" for index in range(5)]
+        check_setup("failed" in await asyncio.gather(*map(read_status, keys)), "a stopped stream")
+        await raise_limit(tenant)
+        tenant.codes.update(await asyncio.gather(*map(read_status, keys)))
+
+    tenant.run(send_traffic)
+    assert tenant.codes == {"completed": 5}
