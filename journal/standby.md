@@ -49,7 +49,7 @@ And it registered a socket only when its stream began, so a restart of the stand
 
 The standby holds a duplicate of each streaming socket, and relays nothing until a router dies. Killing or restarting it cuts only streams that it has taken over, and SIGTERM finishes those first.
 
-A stream is still cut if its home fails too, if its client had stopped reading, if the standby is down, or if no router of the machine answers within 30 s.
+A stream is still cut if its home fails too, if its client had stopped reading, if the standby is down, or if no router of the machine answers within 20 s.
 A call that has no reply yet fails at once, and the SDKs repeat it. The standby needs a proxy that terminates TLS, as the generated HAProxy does.
 
 ## A machine with one router

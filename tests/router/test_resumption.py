@@ -14,6 +14,7 @@ import pytest
 from aiohttp import web
 from aiohttp.test_utils import TestServer
 
+from hearthline.router.requests.state import READER_TIMEOUT_S
 from hearthline.standby import resumption
 from hearthline.standby.resumption import Resumption
 from hearthline.standby.table import (
@@ -27,6 +28,7 @@ from hearthline.standby.table import (
     encode_peers,
 )
 from tests.support.deploys import issue_certificate
+from tests.support.virtual_loop import VirtualLoop
 
 CALL = ResumeCall("/v1/chat/completions/id", {b"authorization": b"Bearer key"}, -1, None, True)
 FRAMES = [b"data: %d\n\n" % index for index in range(30)]
@@ -132,6 +134,21 @@ async def test_client_whose_first_output_came_from_a_replay_learns_of_the_abando
 
     result = await resume_stream(FRAMES[:1], respond, attempt=0)
     assert result == (b"".join([*FRAMES[1:5], ERROR_FRAME]), True)
+
+
+def test_client_can_still_resume_when_the_standby_gives_up():
+    """K2102."""
+    client, held = socket.socketpair()
+    stream = decode_slot(record_frames(FRAMES[:2]), 300)
+
+    async def measure_wait_s():
+        started_at = asyncio.get_running_loop().time()
+        await Resumption(None, list, *stream).run(held)
+        return asyncio.get_running_loop().time() - started_at
+
+    with client, asyncio.Runner(loop_factory=VirtualLoop) as runner:
+        assert runner.run(measure_wait_s()) < READER_TIMEOUT_S - 5
+        assert b"router_draining" in client.recv(4096)
 
 
 def test_slot_holds_the_peers_with_the_longest_addresses():

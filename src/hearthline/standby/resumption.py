@@ -15,8 +15,11 @@ import msgspec
 
 from hearthline.standby.table import SECRET_HEADER, Checkpoint, Peer, ResumeCall
 
-RESUME_TIMEOUT_S = 30.0
-"""The limit on the search for a replay. Until then the client gets comments."""
+RESUME_TIMEOUT_S = 20.0
+"""The limit on the search for a replay. Until then the client gets comments.
+
+The client then needs time to resume by itself, before its request has had no reader for 30 s.
+"""
 
 _KEEP_ALIVE_INTERVAL_S = 5.0
 _CONNECT_TIMEOUT_S = 2.0

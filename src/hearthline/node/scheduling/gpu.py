@@ -72,8 +72,11 @@ class Gpu:
             flex_count += job.is_flex
         return slot_count - flex_count, flex_count
 
-    def has_memory(self, jobs: list[Job]) -> bool:
-        """Return whether the KV cache holds all `jobs` at once, with space for their answers."""
+    def has_memory(self, jobs: list[Job], *, keeps_slot: bool = False) -> bool:
+        """Return whether the KV cache holds all `jobs` at once, with space for their answers.
+
+        With `keeps_slot`, one slot's part of it must remain, unless `jobs` take every slot.
+        """
         cache_tokens = self.config.kv_cache_tokens or self.calls.get_kv_cache_tokens()
         if not cache_tokens or len(jobs) <= 1:
             return True
@@ -84,6 +87,8 @@ class Gpu:
             total_tokens += min(
                 (job.prompt_tokens or context_tokens) + answer_tokens, context_tokens
             )
+        if keeps_slot and len(jobs) < self.config.slots:
+            total_tokens += cache_tokens // self.config.slots
         return total_tokens <= cache_tokens
 
     def is_available(self, now: float) -> bool:
