@@ -14,6 +14,7 @@ from hearthline.testbed.fake_engine.config import MODEL
 from hearthline.testbed.scenario import GpuClass, Metro
 from hearthline.testbed.simulator.usage import list_written_usage
 from tests.support.expected_failures import check_setup, expect_failure
+from tests.support.failed_answers import mark_answers_provisional
 from tests.support.simulation.restores import commit_change
 from tests.support.sweep.fleet import Fleet
 from tests.support.sweep.money import close_stream
@@ -556,3 +557,67 @@ def test_stopped_stream_runs_again_once_the_limit_is_raised():
 
     tenant.run(send_traffic)
     assert tenant.codes == {"completed": 5}
+
+
+def test_streams_that_wait_for_their_validation_are_withheld_and_not_stopped(monkeypatch):
+    """K2121."""
+    mark_answers_provisional(monkeypatch)
+    tenant = SpendingTenant(1, limit_cents=50)
+    body = {"model": MODEL, "input": "hi", "fake_output_tokens": 3000, "stream": True}
+    body |= {"input": "JSON", "text": {"format": {"type": "json_object"}}}
+
+    async def create_response(delay_s):
+        await asyncio.sleep(delay_s)
+        reply = await tenant.fleet.call(tenant.select_router(), "POST", "responses", body)
+        tenant.codes[reply.body["status"]] += 1
+
+    async def send_traffic():
+        await asyncio.gather(*map(create_response, range(4)))
+
+    assert tenant.run(send_traffic) == 60
+    assert tenant.codes["completed"] == 2
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_unreserved_answers_use_the_limit_and_none_is_lost(seed):
+    """Both sides of a limit, with long answers, late fetches and kills of routers."""
+    tenant = SpendingTenant(seed, limit_cents=150)
+    fleet, rng, request_ids = tenant.fleet, tenant.rng, tenant._unread_ids
+
+    async def create_response():
+        body = {"model": MODEL, "input": "hi", "fake_output_tokens": rng.randint(300, 1500)}
+        body["background"], key = rng.random() < 0.4, rng.choice([None, str(rng.random())])
+        reply = await fleet.call(tenant.select_router(), "POST", "responses", body, key=key)
+        request_ids.extend(filter(None, [reply.headers.get("x-request-id")]))
+
+    async def send_long_requests():
+        for _ in range(12):
+            tenant._tasks.append(asyncio.create_task(create_response()))
+            await asyncio.sleep(rng.expovariate(2))
+
+    async def restart_router():
+        fleet.restart_router(tenant.select_router())
+        await asyncio.sleep(4)
+
+    steps = [
+        *[send_long_requests] * 3,
+        *[restart_router] * 2,
+        lambda: fetch_statuses(tenant, request_ids),
+        lambda: asyncio.sleep(45),
+        lambda: tenant.send_requests(1, 20, ["unread without key"]),
+    ]
+
+    async def send_traffic():
+        for step in rng.sample(steps, len(steps)):
+            await step()
+        await asyncio.gather(*tenant._tasks)
+        await asyncio.sleep(100)
+        statuses = await fetch_statuses(tenant, request_ids)
+        await asyncio.sleep(40)
+        records = (r for e in METROS for r in list_written_usage(fleet.cluster, e.name))
+        cents = sum(each.cost_nano_usd for each in records) / 10**7
+        assert (150 if 409 in statuses else 0) <= cents <= 150 + len(METROS) * 15
+        await raise_limit(tenant)
+        assert set(await fetch_statuses(tenant, request_ids)) == {200}
+
+    tenant.run(send_traffic)

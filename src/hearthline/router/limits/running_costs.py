@@ -167,7 +167,14 @@ def _is_running(request: OwnedRequest) -> bool:
 
 
 def _is_followed(request: OwnedRequest) -> bool:
-    return request.state.policy.is_relayed and bool(request.readers.streams)
+    """Return whether a client receives the output now, so that a stop would bill it.
+
+    None is relayed before a validation, and a Responses stream can hold back tool calls.
+    """
+    if not any(each.cursor.token_count for each in request.readers.streams):
+        return False
+    may_hold_calls = request.info.api_context and request.context.work.prompt.features.has_tools
+    return not may_hold_calls or request.is_generating_text
 
 
 def _is_awaited(request: OwnedRequest) -> bool:

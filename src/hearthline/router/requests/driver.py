@@ -82,6 +82,12 @@ class OwnedRequest:
     def info(self) -> RequestInfo:
         return self.context.work.info
 
+    @property
+    def is_generating_text(self) -> bool:
+        """Whether the last event, apart from one that ends the answer, is plain text."""
+        attempt = self._attempts.current
+        return bool(attempt and any(isinstance(each, str) for each in attempt.events[-2:]))
+
     def predict_tokens(self, duration_s: float) -> float:
         """Return the output after `duration_s` more at its mean rate, or 0 after the outcome."""
         if not (attempt := self._attempts.current) or self._journal.outcome:
