@@ -19,7 +19,6 @@ from hearthline.router.api.responses.conversations import MAX_ANNOTATION_COUNT, 
 from hearthline.runtime import Runtime
 from tests.support.api import API_KEY
 from tests.support.api_calls import CHAT, REQUEST
-from tests.support.virtual_loop import VirtualLoop
 
 
 class Clocks:
@@ -90,30 +89,6 @@ async def test_only_a_submitted_request_has_free_time(clocks, is_submitted):
             call.record_submission()
         call.release()
     assert call.is_over_body_budget != is_submitted
-
-
-def test_complex_bodies_of_several_tenants_leave_time_between_their_steps():
-    """K2291."""
-
-    async def parse_bodies():
-        get_time, cpu_times_s = asyncio.get_running_loop().time, [0.0]
-        runtime = Runtime(get_time=get_time, get_cpu_time=lambda: cpu_times_s[-1])
-        accounts, started_at = Accounts(runtime, SharedBudget(1 << 30)), get_time()
-
-        async def parse_body(tenant, body, cost_s):
-            call = Call(RequestHead(b"POST / HTTP/1.1\r\n\r\n"), tenant, accounts)
-            call.is_query, call.body = False, bytearray(body)
-            with contextlib.suppress(RequestError):
-                await call.wait_for_parser()
-                call.run_parser(lambda: cpu_times_s.append(cpu_times_s[-1] + cost_s))
-                return round(get_time() - started_at, 2)
-
-        calls = [parse_body(f"heavy-{index}", b"[]," * 50_000, 0.1) for index in range(5)]
-        return await asyncio.gather(*calls, parse_body("light", b"text" * 50_000, 0.001))
-
-    with asyncio.Runner(loop_factory=VirtualLoop) as runner:
-        *heavy_times_s, light_time_s = runner.run(parse_bodies())
-    assert (set(heavy_times_s), light_time_s) == ({0, 0.1, 0.2, 0.3, None}, 0)
 
 
 async def test_debt_is_capped_and_heavy_tenants_share_one_budget(clocks):

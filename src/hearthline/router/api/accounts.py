@@ -25,8 +25,6 @@ MAX_DEBT_S = 3.0
 """The longest that a tenant waits or is refused for the CPU time that it has used."""
 
 _TIMER_INTERVAL_S = 0.004
-_MIN_LONG_STEP_S = 0.02
-_MAX_PARSER_PAUSE_S = 0.3
 
 
 class ReadSlots:
@@ -214,8 +212,6 @@ class Accounts:
         """The bytes of the bodies and outcomes that calls hold."""
         self.get_time = runtime.get_time
         self.get_cpu_time = runtime.get_cpu_time
-        self.parser_available_at = -math.inf
-        """No complex body is parsed before this time, so that several tenants' do not add up."""
         self._accounts = OrderedDict[str, Account]()
         self._backlogged_refusals: set[CpuBudget] = set()
         self._backlogged_queries: set[CpuBudget] = set()
@@ -233,13 +229,6 @@ class Accounts:
                 CpuBudget(self.get_time, set(), burst_s=0.0),
             )
         return account
-
-    def record_parsing(self, duration_s: float) -> None:
-        """After a long step, leave the event loop as much time for the streams."""
-        if duration_s > _MIN_LONG_STEP_S:
-            now = self.get_time()
-            start_at = max(now, self.parser_available_at)
-            self.parser_available_at = min(start_at + duration_s, now + _MAX_PARSER_PAUSE_S)
 
     def _remove_oldest_accounts(self) -> None:
         """Examine two for each new account, because a sweep of them all would stall the loop."""

@@ -5,7 +5,6 @@ import re
 
 from hearthline.protocol.errors import Failure, RequestError
 from hearthline.router import failures
-from hearthline.router.api.calls import SMALL_BYTES
 from hearthline.router.api.chat import ChatEndpoints
 from hearthline.router.api.connection import Request
 from hearthline.router.api.conversations.access import Conversations
@@ -72,8 +71,6 @@ class Application:
         self._gate.stream_results.running_calls[request.call] = request.progress
         try:
             try:
-                if len(request.call.body) > SMALL_BYTES:
-                    await request.call.wait_for_parser()
                 response = await self._find_handler(request)(request)
                 if response and request.call.head.method == b"GET":
                     request.call.hold_reply(len(response.body))

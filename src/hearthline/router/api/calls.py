@@ -36,10 +36,6 @@ _MAX_READ_WAIT_S = 0.5
 _MAX_FLEX_READ_WAIT_S = 10.0
 """Replaces it for a flex request, whose reads therefore yield to the others."""
 _MAX_CHEAP_BODY_BYTES = 16 << 10
-_MAX_SIMPLE_CONTAINER_COUNT = 5000
-"""A body with this many arrays and objects takes about 15 ms."""
-_MAX_PARSER_WAIT_S = 0.35
-"""Leaves a creation's refusal time for one more long step. A query has `_MAX_FLEX_READ_WAIT_S`."""
 _FREE_CREATION_COST_S = 0.006
 """Admission accounts for this much of the CPU time of each request that reaches it."""
 _SMALL_QUERY_COST_S = 500e-6
@@ -49,7 +45,6 @@ _MAX_QUERY_DEBT_S = 1.0
 BODIES_OVER_BUDGET = Failure(
     429, "fleet_busy", "This tenant sends large or refused bodies faster than a router reads them."
 )
-_PARSER_BUSY = Failure(429, "fleet_busy", "The router is busy with other very complex bodies.")
 _QUERIES_OVER_BUDGET = Failure(
     429, "rate_limit_exceeded", "This tenant's queries take more than its share of the router."
 )
@@ -303,24 +298,7 @@ class Call:
     def run_parser(self, parse: Callable[[], _T]) -> _T:
         """Call `parse`, which is an expensive step of a handler."""
         self.check_budget()
-        started_s = self.get_cpu_time()
-        try:
-            return parse()
-        finally:
-            self._accounts.record_parsing(self.get_cpu_time() - started_s)
-
-    async def wait_for_parser(self) -> None:
-        """Delay a complex body that would follow another's long step, or raise a 429."""
-        accounts, body = self._accounts, self.body
-        if (now := accounts.get_time()) >= accounts.parser_available_at or (
-            body.count(b"[") + body.count(b"{") <= _MAX_SIMPLE_CONTAINER_COUNT
-        ):
-            return
-        timeout_at = now + (_MAX_FLEX_READ_WAIT_S if self.is_query else _MAX_PARSER_WAIT_S)
-        while (delay_s := accounts.parser_available_at - accounts.get_time()) > 0:
-            if accounts.parser_available_at > timeout_at:
-                raise RequestError(_PARSER_BUSY)
-            await asyncio.sleep(delay_s)
+        return parse()
 
     def charge_status(self, status: int) -> None:
         """Charge a creation that its handler has refused, since admission has not counted it."""
