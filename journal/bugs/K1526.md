@@ -1,17 +1,15 @@
-# K1526: A response that has already failed cannot be streamed
+# K1526: A response that had already failed could not be streamed
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 3
 
-**Issue:** A stream by ID of a failed or cancelled response gets its error as an HTTP status, without `response.failed`
-
-**Workaround:** Fetch it without `stream`
-
 **Found by:** an independent model-run test of 0.9.0
 
-**Cause:** `RequestReader.describe` raises a failed outcome before the stream starts.
+**Symptom:** A stream by ID of a failed or cancelled response got its error as an HTTP status, without `response.failed`.
 
-**Test:** `tests/simulator/test_cursors.py::test_stream_of_a_cancelled_request_starts_and_ends_with_its_error`
+**Cause:** `RequestReader.describe` raised a failed outcome before the stream started.
 
-**Failed attempts:** None.
+**Fix:** Such a stream of the Responses API has `response.failed` and `error`, without the earlier text. A chat completion has no event for a failure, and keeps its HTTP status.
+
+**Test:** `tests/simulator/test_cursors.py::test_stream_of_a_cancelled_response_ends_with_its_error`

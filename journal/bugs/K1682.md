@@ -1,19 +1,17 @@
-# K1682: A background request with an invalid image is acknowledged
+# K1682: A background request with an invalid image was acknowledged
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 3
 
-**Issue:** A background request with an image of an unknown format is acknowledged, and then fails
-
 **Found by:** an independent model-run test on real processes
 
-**Symptom:** It gets 200, and then fails with `invalid_prompt`. Any other request gets 400.
+**Symptom:** It got 200, and then failed with `invalid_prompt`. Any other request gets 400.
 
-**Cause:** Only the agent reads an image's header, after the acknowledgement.
+**Cause:** Only the agent read an image's header, after the acknowledgement.
 
-**Fix:** None. The router could check the signature, but two benchmarks send random bytes as images.
+**Fix:** The router runs the agent's check for a background request.
 
-**Test:** `tests/node/test_image_sizes.py::test_router_refuses_an_unknown_image_format`
+**Cost:** The router decodes such a request's images from base64, at about 5 ms for each MB.
 
-**Cost:** None.
+**Test:** `tests/api/test_responses.py::test_background_request_with_an_unknown_image_format_is_refused`

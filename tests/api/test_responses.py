@@ -491,3 +491,12 @@ async def test_large_format_is_repeated_without_its_schema(sdk, service):
     response = await sdk.responses.create(model=MODEL, input="a", text={"format": text_format})
     assert (response.text.format.type, response.text.format.name) == ("json_schema", "invoice")
     assert len(service.submissions[0].api_context) < 1000
+
+
+async def test_background_request_with_an_unknown_image_format_is_refused(http, service):
+    """K1682."""
+    image = {"type": "input_image", "image_url": f"data:image/png;base64,{40 * 'A'}"}
+    body = {"model": MODEL, "input": [{"role": "user", "content": [image]}], "background": True}
+    reply = await http.post(RESPONSES, json=body)
+    assert (reply.status, service.submissions) == (400, [])
+    assert "expected PNG" in (await reply.json())["error"]["message"]

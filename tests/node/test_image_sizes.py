@@ -13,10 +13,6 @@ from PIL import Image
 
 from hearthline.node.engine_record import EngineRecord
 from hearthline.node.engines.client import HttpEngine
-from hearthline.protocol.engine_request import rebuild_request
-from hearthline.protocol.errors import RequestError
-from tests.support.engine_calls import build_request
-from tests.support.expected_failures import expect_failure
 from tests.support.node import build_engine_config, with_home
 
 
@@ -61,7 +57,7 @@ async def test_small_file_with_many_pixels_is_refused(home, suffix):
 )
 @with_home()
 async def test_pixels_of_all_images_are_added(home, monkeypatch, image_format, options):
-    monkeypatch.setattr("hearthline.node.engines.image_sizes.MAX_PIXEL_COUNT", 10 * 64)
+    monkeypatch.setattr("hearthline.protocol.image_sizes.MAX_PIXEL_COUNT", 10 * 64)
     image = encode_image(image_format, **options)
     assert not await is_refused(home.runtime, [image] * 10)
     assert await is_refused(home.runtime, [image] * 11)
@@ -75,14 +71,3 @@ async def test_pixels_of_all_images_are_added(home, monkeypatch, image_format, o
 @with_home()
 async def test_image_whose_pixels_cannot_be_counted_is_refused(home, image):
     assert await is_refused(home.runtime, [image])
-
-
-@expect_failure("K1682: only the agent reads the header")
-def test_router_refuses_an_unknown_image_format():
-    url = f"data:image/png;base64,{base64.b64encode(b'no image, but text').decode()}"
-    request, errors = build_request([{"type": "image_url", "image_url": {"url": url}}]), []
-    try:
-        rebuild_request(request, ())
-    except RequestError as error:
-        errors.append(error)
-    assert errors

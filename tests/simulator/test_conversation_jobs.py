@@ -1,6 +1,7 @@
 """Turns and deletes that end without their clients, over HTTP on simulated routers."""
 
 import asyncio
+from unittest import mock
 
 import pytest
 from msgspec.structs import replace
@@ -10,8 +11,10 @@ from hearthline.protocol.errors import RequestError
 from hearthline.registry.changes import DeleteTenant
 from hearthline.registry.key_proofs import NO_KEY
 from hearthline.registry.state import CURRENT
-from hearthline.router.api.conversations import document
+from hearthline.router.api.conversations import document, turn_linker
+from hearthline.router.lookup.turns import TurnLookup
 from hearthline.router.requests.interfaces import TurnCall, TurnStep
+from hearthline.storage_errors import OutageError
 from hearthline.testbed.fake_engine.config import MODEL
 from hearthline.testbed.scenario import Journal
 from hearthline.testbed.simulator.usage import list_written_usage
@@ -292,17 +295,41 @@ def test_long_chain_continues_after_its_copy_is_gone():
     fleet.run(run_steps)
 
 
-@expect_failure("K1620: release 0.9.0 has stored no link from a turn to its conversation")
-def test_delete_of_an_expired_turn_without_a_link_removes_its_items():
+def remove_links(database):
+    """Leave the conversations' objects as release 0.9.0 has stored them."""
+    for path, stored in list(database.objects.items()):
+        if "=turns" in path:
+            database.delete_object(path)
+        elif path.startswith("conversations/"):
+            fields = decode_object(path, stored.data, dict) | {"has_links": False}
+            database.write_object(path, encode_object(fields), stored.version)
+
+
+@pytest.mark.parametrize("pause_s", [0, EXPIRY_S])
+def test_delete_of_an_expired_turn_of_release_0_9_0_removes_its_items(monkeypatch, pause_s):
+    """K1620. The first scan fails for an outage, and the second precedes or follows the expiry."""
+    monkeypatch.setattr(turn_linker, "START_DELAY_S", 12)
+    monkeypatch.setattr(turn_linker, "SCAN_INTERVAL_S", pause_s + 3)
+    monkeypatch.setattr(turn_linker, "_PAGE_SIZE", 2)
     client = Client(journal=SHORT_RETENTION)
     database = client.cluster.object_service.database
 
     async def run_steps():
+        await client.create_turn("kept")
         path = f"responses/{(await client.create_turn()).body['id']}"
-        await asyncio.sleep(EXPIRY_S)
-        database.delete_object(next(each for each in database.objects if "=turns" in each))
-        await client.call("DELETE", path)
-        assert await client.list_texts() == []
+        for _ in range(4):
+            await client.fleet.call_until_success(ENTRY_ROUTER, "POST", "conversations")
+        remove_links(database)
+        with mock.patch.object(TurnLookup, "_link_turn", side_effect=OutageError) as link_turn:
+            while not link_turn.called:
+                await asyncio.sleep(0.5)
+        await asyncio.sleep(EXPIRY_S + 20)
+        assert await client.call("GET", path) == 410
+        assert await client.call("DELETE", path, METRO_ROUTERS[0]) == 200
+        assert await client.list_texts() == ["kept", "answer"]
+        await client.fleet.wait_for_erasure(SECRET)
+        await asyncio.sleep(15)
+        assert client.list_owed_keys() == []
 
     client.run(run_steps)
 

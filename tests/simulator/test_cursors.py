@@ -2,12 +2,14 @@
 
 import asyncio
 import random
+import re
 
 import pytest
 
+from hearthline.testbed.fake_engine.config import MODEL
 from hearthline.testbed.scenario import Metro
-from tests.support.expected_failures import expect_failure
 from tests.support.simulator import METRO, create_cluster, make_call, run_requests, submit_request
+from tests.support.sweep.fleet import ENTRY_ROUTER, Fleet
 
 HOME_TIMEOUT_S = 5.0
 
@@ -63,16 +65,20 @@ def test_resume_without_an_attempt_never_joins_two_attempts(seed):
     assert run_requests(cluster, [], run_client).leaks == {}
 
 
-@expect_failure("K1526: a failed outcome is an HTTP error before the stream starts")
-def test_stream_of_a_cancelled_request_starts_and_ends_with_its_error():
-    cluster = create_cluster()
-    router_id = next(iter(cluster.routers))
+@pytest.mark.filterwarnings("ignore:coroutine .* was never awaited")
+@pytest.mark.parametrize("starting_after", [-1, 5])
+def test_stream_of_a_cancelled_response_ends_with_its_error(starting_after):
+    """K1526."""
+    fleet, body = Fleet(), {"model": MODEL, "input": "a", "background": True}
 
     async def stream_after_cancel():
-        await cluster.wait_until_ready()
-        record = await submit_request(cluster, router_id, 600, is_background=True)
-        await make_call(cluster, record, "cancel", router_id)
-        return await make_call(cluster, record, "resume", router_id, None, 0)
+        call = fleet.call_until_success
+        created = await call(ENTRY_ROUTER, "POST", "responses", body | {"fake_output_tokens": 600})
+        await call(ENTRY_ROUTER, "POST", f"responses/{created['id']}/cancel")
+        path = f"responses/{created['id']}?stream=true&starting_after={starting_after}"
+        return await fleet.call(ENTRY_ROUTER, "GET", path)
 
-    call = cluster.scheduler.run(stream_after_cancel())
-    assert (call.http_status, call.error_code) == (200, "request_cancelled")
+    reply = fleet.run(stream_after_cancel)
+    event_types = re.findall(r"event: (\S+)", reply.content.decode())
+    assert event_types == ["response.created"] * (starting_after < 0) + ["response.failed", "error"]
+    assert reply.body["status"] == "cancelled"

@@ -172,6 +172,7 @@ class ScriptedService:
         *,
         is_poll: bool = False,
         is_continuation: bool = False,
+        returns_failure: bool = False,
     ) -> RequestInfo:
         submission = self.submissions[-1]
         return RequestInfo(

@@ -5,24 +5,28 @@
 | `TENANT/HASH`                      | A document, or its tombstone, which stops a late creation |
 | `=erasing/TENANT/ID=NONCE`         | A marker: the document may list responses to erase       |
 | `=turns/TENANT/RESPONSE_ID`        | The conversation of a turn that has run in this metro    |
+| `=turns/=progress`                 | How far `TurnLinker` has got                             |
+
+`HASH` does not give a conversation's ID. An ID with the time 0 and `HASH` as its secret names it.
 """
 
 import contextlib
 import enum
 import hashlib
+import re
 from collections.abc import AsyncIterator, Awaitable, Callable
-from typing import NamedTuple
+from typing import NamedTuple, TypeVar
 
 import msgspec
 
 from hearthline.archive.concurrency import map_concurrently
-from hearthline.archive.encoding import decode_object, encode_object
+from hearthline.archive.encoding import DamagedObjectError, decode_object, encode_object
 from hearthline.objects.interface import (
     MAX_LIST_COUNT,
     ObjectInfo,
     ObjectStore,
 )
-from hearthline.protocol.request_ids import parse_metro
+from hearthline.protocol.request_ids import format_id_prefix, format_request_id, parse_metro
 from hearthline.runtime import Runtime
 from hearthline.storage_errors import StorageError
 
@@ -37,8 +41,10 @@ _MARKERS = "=erasing"
 _TURN_LINKS = "=turns"
 """No tenant's name has a `=`."""
 _NAME_BYTES = 16
+_DOCUMENT_PATH = re.compile(rf"{DIRECTORY}/([^/]+)/([^/=]+)/([0-9a-f]{{{2 * _NAME_BYTES}}})")
 _NAME_COUNT = 1 << 8 * _NAME_BYTES
 _MIN_SAMPLED_SHARE = 1 / 64
+_T = TypeVar("_T")
 
 
 class Action(enum.IntEnum):
@@ -94,7 +100,7 @@ class ConversationObjects:
         """Each tenant's estimated size."""
 
     async def run_call(self, tenant: str, conversation_id: str, call: ObjectCall) -> ObjectReply:
-        name = hashlib.blake2s(conversation_id.encode(), digest_size=_NAME_BYTES).hexdigest()
+        name = _get_name(conversation_id)
         objects, path = self._objects, f"{self._get_directory(conversation_id)}/{tenant}/{name}"
         if call.action is Action.DELETE:
             if stored := await objects.get_object(path):
@@ -136,6 +142,30 @@ class ConversationObjects:
     async def read_turn_link(self, tenant: str, response_id: str) -> str | None:
         stored = await self._objects.get_object(path := self._get_link_path(tenant, response_id))
         return decode_object(path, stored.data, str) if stored else None
+
+    async def list_conversations(self, after: str, limit: int) -> tuple[list[tuple[str, str]], str]:
+        """Return a page of tenants and IDs, and the next `after`, which is empty at the end."""
+        for directory in sorted(await self._list_directories(), key=lambda each: f"{each}/"):
+            if after < f"{directory}/~" and (
+                page := await self._objects.list_objects(directory, after, limit)
+            ):
+                matches = (_DOCUMENT_PATH.fullmatch(e.path) for e in page if not _is_tombstone(e))
+                documents = [_build_alias(*each.groups()) for each in matches if each]
+                is_internal = page[-1].path.startswith(f"{directory}/=")
+                return documents, f"{directory}/=~" if is_internal else page[-1].path
+        return [], ""
+
+    async def read_link_progress(self, default: _T) -> tuple[_T, str | None]:
+        """Return the value and its version. A damaged one gives `default`."""
+        stored = await self._objects.get_object(path := self._get_progress_path())
+        with contextlib.suppress(DamagedObjectError):
+            default = decode_object(path, stored.data, type(default)) if stored else default
+        return default, stored and stored.version
+
+    async def write_link_progress(self, progress: object, version: str | None) -> None:
+        await self._objects.write_object(
+            self._get_progress_path(), encode_object(progress), version
+        )
 
     async def erase_tenant(
         self, tenant: str, reduce_document: Callable[[str, bytes], Awaitable[bytes | None]]
@@ -206,6 +236,9 @@ class ConversationObjects:
     def _get_link_path(self, tenant: str, response_id: str) -> str:
         return f"{self._get_directory(response_id)}/{_TURN_LINKS}/{tenant}/{response_id}"
 
+    def _get_progress_path(self) -> str:
+        return f"{DIRECTORY}/{self._metro}/{_TURN_LINKS}/=progress"
+
     def _get_directory(self, object_id: str) -> str:
         metro = parse_metro(f"req_{object_id.partition('_')[2]}")
         return f"{DIRECTORY}/{metro or self._metro}"
@@ -228,6 +261,18 @@ class ConversationObjects:
     async def _update_estimate(self, tenant: str, started_at: float) -> None:
         with contextlib.suppress(StorageError):
             self._estimates[tenant] = _Estimate(started_at, await self.estimate_bytes(tenant))
+
+
+def _get_name(conversation_id: str) -> str:
+    prefix = format_id_prefix(parse_metro(conversation_id) or "", 0)
+    if conversation_id.startswith(prefix):
+        return conversation_id.removeprefix(prefix)[: 2 * _NAME_BYTES]
+    return hashlib.blake2s(conversation_id.encode(), digest_size=_NAME_BYTES).hexdigest()
+
+
+def _build_alias(metro: str, tenant: str, name: str) -> tuple[str, str]:
+    alias = format_request_id(metro, 0, bytes.fromhex(name), tenant)
+    return tenant, alias.replace("req_", "conv_", 1)
 
 
 def _is_tombstone(info: ObjectInfo) -> bool:

@@ -2,12 +2,17 @@
 
 import asyncio
 import json
+from unittest import mock
 
+from hearthline.router.batches.records import COMPLETION_WINDOW_S, PART_BYTES
+from hearthline.router.batches.store import BatchStore
 from tests.support.batches import CHAT_PATH, FINAL_STATUSES, build_line, encode_lines
-from tests.support.sweep.fleet import METRO_ROUTERS
+from tests.support.sweep.fleet import ENTRY_ROUTER, METRO_ROUTERS
+from tests.support.sweep.money import check_bills
 from tests.support.sweep.runner import Operation
 
 SECRET = "the-secret-line"
+OTHER_CONTENT = b"{}\n"
 ROUTER, OTHER_ROUTER = METRO_ROUTERS
 _FORM_HEADERS = {"Content-Type": "multipart/form-data; boundary=boundary"}
 
@@ -18,10 +23,12 @@ def build_input(line_count=3, **fields):
     return encode_lines(line | {"custom_id": f"{SECRET}-{i}"} for i, line in enumerate(lines))
 
 
-async def upload_file(call, content, router_id=ROUTER, **options):
+async def upload_file(call, content, router_id=ROUTER, retention_s=None, **options):
     """`call` is one of `Fleet`'s methods."""
     head = b'--boundary\r\nContent-Disposition: form-data; name="%b"%b\r\n\r\n'
     form = head % (b"purpose", b"") + b"batch\r\n" + head % (b"file", b'; filename="a.jsonl"')
+    if retention_s:
+        form = head % (b"expires_after[seconds]", b"") + b"%d\r\n" % retention_s + form
     body = form + content + b"\r\n--boundary--\r\n"
     return await call(router_id, "POST", "files", body, headers=_FORM_HEADERS, **options)
 
@@ -45,6 +52,16 @@ async def wait_for_end(fleet, batch_id, timeout_s=90, **options):
     raise AssertionError(f"after {timeout_s} s the batch is {reply.content}")
 
 
+def skip_archive_time(duration_s):
+    """Return a patch of the clock that decides the expiry of files and batches."""
+    read_time_s = BatchStore.read_time_s
+
+    async def read_later_time_s(store):
+        return await read_time_s(store) + duration_s
+
+    return mock.patch.object(BatchStore, "read_time_s", read_later_time_s)
+
+
 class FileOperation(Operation):
     call_pattern = r"objects (write|delete) batches"
     settle_s = 1.0
@@ -53,6 +70,10 @@ class FileOperation(Operation):
     @property
     def has_lost_object(self):
         return self.fault and self.fault.destroys_object
+
+    async def prepare(self):
+        upload = upload_file(self.fleet.call_until_success, OTHER_CONTENT, tenant="other")
+        self.other_path = f"files/{(await upload)['id']}/content"
 
     async def list_ids(self, path):
         page = await self.fleet.call_until_success(OTHER_ROUTER, "GET", path)
@@ -76,6 +97,8 @@ class FileOperation(Operation):
     async def check_late_write(self):
         assert await self.list_ids("files") == [], "a file has returned"
         await self.fleet.wait_for_erasure(SECRET)
+        reply = await self.fleet.call_like_sdk(ROUTER, "GET", self.other_path, tenant="other")
+        assert reply.content == OTHER_CONTENT, "another tenant's file has changed"
 
 
 class UploadFile(FileOperation):
@@ -95,6 +118,7 @@ class UploadFile(FileOperation):
 
 class DeleteFile(FileOperation):
     async def prepare(self):
+        await super().prepare()
         self.file_id = (await upload_file(self.fleet.call_until_success, build_input()))["id"]
 
     async def run(self):
@@ -116,8 +140,10 @@ class RunBatch(FileOperation):
     late_delay_s = 20.0
     max_calls_per_label = 12
     is_input_deleted = False
+    statuses = ("completed",)
 
     async def prepare(self):
+        await super().prepare()
         self.file_id = (await upload_file(self.fleet.call_until_success, build_input()))["id"]
 
     async def run(self):
@@ -141,11 +167,106 @@ class RunBatch(FileOperation):
             if self.is_input_deleted and batch["status"] == "failed":
                 assert batch["request_counts"]["total"] == 0, "a batch has lost its input"
                 continue
-            rows = (await self.download(batch["output_file_id"])).content.splitlines()
-            custom_ids = sorted(json.loads(row)["custom_id"] for row in rows)
-            assert custom_ids == [f"{SECRET}-{index}" for index in range(3)], custom_ids
+            await self.check_lines(batch)
+
+    async def read_rows(self, file_id):
+        content = (await self.download(file_id)).content if file_id else b""
+        return list(map(json.loads, content.splitlines()))
+
+    async def check_lines(self, batch):
+        """Each line has one result, and exactly the output file is billed and paid."""
+        outputs, errors = [await self.read_rows(batch[f"{e}_file_id"]) for e in ("output", "error")]
+        assert batch["status"] in self.statuses, f"the batch is {batch['status']}"
+        assert not errors or batch["status"] != "completed", errors
+        custom_ids = sorted(row["custom_id"] for row in outputs + errors)
+        assert custom_ids == [f"{SECRET}-{index}" for index in range(3)], custom_ids
+        responses = (row["response"] for row in outputs)
+        counts = {e["request_id"]: e["body"]["usage"]["completion_tokens"] for e in responses}
+        await check_bills(self.fleet, counts)
 
     async def check_late_write(self):
         # A late queue entry starts the batch, which then finds its input deleted.
         if self.fault and self.fault.name != "MISSING_OBJECT":
             await super().check_late_write()
+
+
+class RunRemoteBatch(RunBatch):
+    """The entry stores and feeds the batch. The concurrent call repeats its creation."""
+
+    call_pattern = r"objects write batches/.*queue|router (batches|submit|query)"
+    stride_factor = 2
+
+    async def prepare(self):
+        await FileOperation.prepare(self)
+        call = self.fleet.call_until_success
+        self.file_id = (await upload_file(call, build_input(), ENTRY_ROUTER))["id"]
+
+    async def run_concurrently(self):
+        creation = build_creation(self.file_id)
+        await self.fleet.call(OTHER_ROUTER, "POST", "batches", creation, key="key")
+
+
+class CancelBatch(RunBatch):
+    """One line has finished, and two are running."""
+
+    stride_factor = 2
+    max_calls_per_label = 8
+
+    async def prepare(self):
+        await FileOperation.prepare(self)
+        lines = (build_line(index, count) for index, count in enumerate((4, 600, 600)))
+        content = encode_lines(e | {"custom_id": f"{SECRET}-{i}"} for i, e in enumerate(lines))
+        batch = await create_batch(self.fleet, content)
+        self.file_id, self.path = batch["input_file_id"], f"batches/{batch['id']}"
+        await asyncio.sleep(3)
+
+    async def run(self):
+        self.reply = await self.fleet.call_like_sdk(ROUTER, "POST", f"{self.path}/cancel")
+        self.statuses = ("cancelled",) if self.reply.status == 200 else ("cancelled", "completed")
+
+
+class ExpireBatch(CancelBatch):
+    statuses = ("expired", "completed")
+
+    async def run(self):
+        self.reply = await self.fleet.call(OTHER_ROUTER, "GET", self.path)
+        self.patches.enter_context(skip_archive_time(COMPLETION_WINDOW_S))
+
+
+class DownloadFile(FileOperation):
+    """A file of three parts is read through another metro, while another call deletes it."""
+
+    call_pattern = r"objects get batches|router batches"
+    has_concurrent_call = True
+    max_calls_per_label = 6
+    stride_factor = 2
+    content = SECRET.encode() + bytes(2 * PART_BYTES)
+
+    async def prepare(self):
+        await super().prepare()
+        file = await upload_file(self.fleet.call_until_success, self.content)
+        self.path = f"files/{file['id']}"
+
+    async def run(self):
+        self.reply = await self.fleet.call_like_sdk(ENTRY_ROUTER, "GET", f"{self.path}/content")
+
+    async def run_concurrently(self):
+        await self.fleet.call_until_success(OTHER_ROUTER, "DELETE", self.path)
+
+    async def check_result(self):
+        assert self.reply.status != 200 or self.reply.content == self.content, "it is not whole"
+
+
+class ExpireFile(DeleteFile):
+    settle_s = 12.0
+    stride_factor = 2
+
+    async def prepare(self):
+        await FileOperation.prepare(self)
+        await upload_file(self.fleet.call_until_success, build_input(), retention_s=3600)
+
+    async def run(self):
+        self.patches.enter_context(skip_archive_time(3600))
+
+    async def check_result(self):
+        await self.check_late_write()

@@ -2,9 +2,13 @@
 
 import asyncio
 
+from hearthline.router.api.responses.items import parse_item_id
+from hearthline.store import keys
 from hearthline.testbed.fake_engine.config import MODEL
+from tests.support.simulator import METRO
 from tests.support.sweep.faults import CallId
 from tests.support.sweep.fleet import ENTRY_ROUTER, METRO_ROUTERS
+from tests.support.sweep.money import check_bills
 from tests.support.sweep.runner import Operation
 
 SECRET = "the-secret-text"
@@ -33,6 +37,7 @@ class ConversationOperation(Operation):
         r"|journal write .*(conversation|erasure|record|owed)"
     )
     has_concurrent_call = True
+    late_delay_s = 20.0
     router_id = ENTRY_ROUTER
     other_router_id = METRO_ROUTERS[1]
 
@@ -152,6 +157,93 @@ class CreateBackgroundTurn(CreateTurn):
     last_write = CallId("journal write record", 0)
 
 
+class RepeatKeyedTurn(CreateTurn):
+    """The concurrent call repeats the turn. Each appended turn is billed and paid once."""
+
+    key = "key"
+    last_write = None
+    stride_factor = 2
+
+    async def run_concurrently(self):
+        body = build_turn(self.conversation_id, SECRET)
+        await self.fleet.call(self.other_router_id, "POST", "responses", body, key=self.key)
+
+    async def check_result(self):
+        await super().check_result()
+        if not (self.fault and self.fault.destroys_object):
+            await asyncio.sleep(5)
+            answer_ids = (each["id"] for each in (await self.list_items())[2::2])
+            await check_bills(self.fleet, {parse_item_id(each): 16 for each in answer_ids})
+
+
+class CancelTurn(CreateTurn):
+    """A cancelled turn adds nothing, and the conversation's delete erases it."""
+
+    call_pattern = f"{ConversationOperation.call_pattern}|journal write .*outcome"
+    last_write = None
+    stride_factor = 2
+
+    async def prepare(self):
+        await super().prepare()
+        body = build_turn(self.conversation_id, SECRET, background=True, max_output_tokens=100)
+        self.reply = await self.fleet.call(self.router_id, "POST", "responses", body)
+
+    async def run(self):
+        path = f"responses/{self.reply.body['id']}/cancel"
+        await self.fleet.call_like_sdk(self.router_id, "POST", path)
+        await self.fleet.call_like_sdk(self.router_id, "GET", f"{self.path}/items")
+
+
+class ReadCompletedTurn(ConversationOperation):
+    """A read that precedes the job has the turn, or is an error. Another deletes everything."""
+
+    stride_factor = 2
+
+    async def prepare(self):
+        await super().prepare()
+        body = build_turn(self.conversation_id, SECRET, background=True)
+        await self.fleet.call_until_success(self.router_id, "POST", "responses", body)
+        entries = self.fleet.cluster.journals[METRO].database.entries
+        while not any(each.startswith(keys.OWED_TURN) for each in entries):
+            await asyncio.sleep(0.05)
+
+    async def run(self):
+        self.reply = await self.fleet.call_like_sdk(self.router_id, "GET", f"{self.path}/items")
+
+    async def run_concurrently(self):
+        await self.delete_conversation()
+
+    async def check_result(self):
+        assert self.reply.status != 200 or len(self.reply.body["data"]) == 3, "a turn is missing"
+        await self.check_items([SECRET, "answer"])
+
+
+class UpdateMetadata(ConversationOperation):
+    """The concurrent call is a later update, and adds an item."""
+
+    router_id = METRO_ROUTERS[0]
+    later_value = None
+
+    async def run(self):
+        body = {"metadata": {"name": SECRET}}
+        self.reply = await self.fleet.call(self.router_id, "POST", self.path, body)
+
+    async def run_concurrently(self):
+        call, router_id = self.fleet.call_until_success, self.other_router_id
+        has_update = bool((await call(router_id, "GET", self.path))["metadata"])
+        await call(router_id, "POST", f"{self.path}/items", build_items("b"))
+        if has_update:
+            await call(router_id, "POST", self.path, {"metadata": {"name": "later"}})
+            self.later_value = "later"
+
+    async def check_result(self):
+        await self.check_items(["b"] if self.fault and "CONCURRENT" in self.fault.name else [])
+        if not (self.fault and self.fault.destroys_object):
+            stored = await self.fleet.call_until_success(self.other_router_id, "GET", self.path)
+            value, expected = stored["metadata"].get("name"), self.later_value or SECRET
+            assert value == expected or (not value and self.reply.status != 200), value
+
+
 class AddItem(ConversationOperation):
     """The concurrent call deletes the item, if it is there."""
 
@@ -184,6 +276,14 @@ class AddKeyedItem(AddItem):
     key = "key"
     router_id = METRO_ROUTERS[0]
     last_write = None
+
+
+class RepeatKeyedAddition(AddKeyedItem):
+    stride_factor = 2
+
+    async def run_concurrently(self):
+        arguments = ENTRY_ROUTER, "POST", f"{self.path}/items", build_items(SECRET)
+        await self.fleet.call_until_success(*arguments, key=self.key)
 
 
 class DeleteResponse(ConversationOperation):
@@ -251,3 +351,88 @@ class DeleteConversation(DeleteResponse):
             await self.check_late_write()
         else:
             await self.check_items([SECRET, "answer"])
+
+
+class DeleteRunningTurns(DeleteConversation):
+    """The conversation has a finished turn and a running one. Another call deletes it too."""
+
+    stride_factor = 2
+
+    async def prepare(self):
+        await super().prepare()
+        body = self.turn | {"background": True, "max_output_tokens": 30}
+        await self.fleet.call_until_success(METRO_ROUTERS[0], "POST", "responses", body)
+
+    async def run_concurrently(self):
+        await self.delete_conversation()
+
+    async def check_items(self, *allowed_lists):
+        await super().check_items(*(2 * each for each in allowed_lists))
+
+
+class ContinueChain(Operation):
+    """A third turn writes the chain's copy. The concurrent call deletes the first turn."""
+
+    call_pattern = r"journal write .*(conversation|record)|router (submit|query (READ|WRITE))"
+    has_concurrent_call = True
+    late_delay_s = 20.0
+    stride_factor = 2
+    is_deleted = False
+
+    async def create_turn(self, call, text, parent_id):
+        body = {"model": MODEL, "input": text, "max_output_tokens": 4}
+        return await call(
+            ENTRY_ROUTER, "POST", "responses", body | {"previous_response_id": parent_id}
+        )
+
+    async def prepare(self):
+        call = self.fleet.call_until_success
+        self.first_id = (await self.create_turn(call, SECRET, None))["id"]
+        self.second_id = (await self.create_turn(call, "a", self.first_id))["id"]
+
+    async def run(self):
+        await self.create_turn(self.fleet.call_like_sdk, "b", self.second_id)
+
+    async def run_concurrently(self):
+        await self.fleet.call_until_success(
+            METRO_ROUTERS[1], "DELETE", f"responses/{self.first_id}"
+        )
+        self.is_deleted = True
+
+    async def check_result(self):
+        status = (await self.create_turn(self.fleet.call_like_sdk, "c", self.second_id)).status
+        assert status == (400 if self.is_deleted else 200), f"the chain gives {status}"
+
+    async def delete_data(self):
+        if not self.is_deleted:
+            await self.run_concurrently()
+        await self.check_late_write()
+
+    async def check_late_write(self):
+        await self.check_result()
+        await self.fleet.wait_for_erasure(SECRET)
+
+
+class DeleteChainTurn(ContinueChain):
+    """The concurrent call continues the chain."""
+
+    call_pattern = r"objects write eras|journal write .*(conversation|erasure|outcome)|query DELETE"
+
+    async def run(self):
+        path = f"responses/{self.first_id}"
+        self.reply = await self.fleet.call_like_sdk(ENTRY_ROUTER, "DELETE", path)
+
+    async def run_concurrently(self):
+        await self.create_turn(self.fleet.call, "b", self.second_id)
+
+    async def check_result(self):
+        """Once the turn is hidden, the chain has ended."""
+        reply = await self.fleet.call_like_sdk(ENTRY_ROUTER, "GET", f"responses/{self.first_id}")
+        self.is_deleted = reply.status == 410
+        assert self.is_deleted or self.reply.status != 200, "the deleted turn is readable"
+        await super().check_result()
+
+    async def delete_data(self):
+        if not self.is_deleted:
+            await super().run_concurrently()
+        await self.check_late_write()

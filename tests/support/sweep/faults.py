@@ -11,7 +11,8 @@ from typing import NamedTuple
 from unittest import mock
 
 from hearthline.objects.interface import ObjectStoreUnavailableError, StoredObject
-from hearthline.router.rpc.methods import PeerReplyLostError
+from hearthline.protocol.errors import RequestError
+from hearthline.router.rpc.methods import PeerReplyLostError, PeerUnavailableError
 from hearthline.router.rpc.peers import Peers
 from hearthline.store import keys
 from hearthline.store.interface import KeyRange, StoreUnavailableError
@@ -53,6 +54,8 @@ class Fault(enum.Enum):
     CONCURRENT_CALL = enum.auto()
     """`Operation.run_concurrently` runs between the call and its reply."""
     CONCURRENT_CALL_AND_LOST_REPLY = enum.auto()
+    LOST_REPLY_AND_OUTAGE = enum.auto()
+    """The call applies, and then an `OUTAGE` hides whether it has."""
 
     @property
     def has_retries(self) -> bool:
@@ -67,8 +70,8 @@ class Fault(enum.Enum):
         if self.destroys_object:
             return (service, action) == ("objects", "get")
         is_write = action in ("write", "delete")
-        if self in (Fault.LATE_WRITE, Fault.REPEATED_WRITE):
-            return is_write
+        if self in (Fault.LATE_WRITE, Fault.REPEATED_WRITE):  # A link never repeats a frame.
+            return is_write or (service == "router" and self is Fault.LATE_WRITE)
         # The others leave the same state as a fault just before or at the next write.
         is_read = not is_write and service != "router"
         return not is_read or self in (
@@ -129,7 +132,14 @@ class Injector:
         async def call_router(peers, address, metro, method, request, handle_item):
             operation = getattr(getattr(request, "operation", None), "name", "")
             send = bind(call_method, peers, address, metro, method, request, handle_item)
-            return await self._run_call(_Call(f"router {method.name} {operation}".strip(), send))
+            process = self._scheduler.current_process
+
+            async def send_late():
+                with contextlib.suppress(PeerUnavailableError, RequestError):
+                    await call_method(peers, address, metro, method, request, lambda _: None)
+
+            label = f"router {method.name} {operation}".strip()
+            return await self._run_call(_Call(label, send, lambda: process.start_task(send_late())))
 
         with (
             mock.patch.object(SimulatedObjectStore, "_run_call", call_objects),
@@ -145,8 +155,10 @@ class Injector:
         process, service = self._scheduler.current_process, call.label.split()[0]
         error = _ERROR_TYPES[service](f"the sweep has failed the call {call_id}")
         if call_id == self._target:
-            if self._fault not in (Fault.OUTAGE, Fault.OUTAGE_WITHOUT_RETRY):
+            if "OUTAGE" not in self._fault.name:
                 return await self._apply_fault(call, process, error)
+            if self._fault is Fault.LOST_REPLY_AND_OUTAGE:
+                await call.send()
             self._outage, self.outage_ends_at = (process, service), self._scheduler.now + OUTAGE_S
         if self._outage == (process, service) and self._scheduler.now < self.outage_ends_at:
             await asyncio.sleep(_FAILURE_DELAY_S)

@@ -1,13 +1,17 @@
 """The sweep's operations on bills, spend limits and pay."""
 
 import asyncio
+import collections
+import contextlib
 
 from hearthline.billing.prices import Rates
-from hearthline.ledger.records import format_month, sum_labels
+from hearthline.ledger.records import TICKS_PER_S, format_month, sum_labels
 from hearthline.ledger.store import LedgerStore
 from hearthline.protocol.pki.credentials import hash_secret
 from hearthline.registry.changes import AddKey, UpdateTenant
 from hearthline.registry.key_proofs import derive_public_key
+from hearthline.router.ledger.service import WRITE_INTERVAL_S, LedgerService
+from hearthline.storage_errors import StorageError
 from hearthline.testbed.fake_engine.config import MODEL
 from hearthline.testbed.scenario import Journal
 from hearthline.testbed.simulator.objects import MemoryObjectStore
@@ -18,6 +22,7 @@ from tests.support.sweep.fleet import ENTRY_ROUTER, METRO_ROUTERS
 from tests.support.sweep.runner import Operation
 
 TOKEN_COUNT = 50
+BILLING_DELAY_S = 7.0
 NANO_USD_PER_CENT = 10**7
 BODY = {
     "model": MODEL,
@@ -50,14 +55,29 @@ async def read_cents(fleet, router_id=ENTRY_ROUTER):
     return sum(each["cost_nano_usd"] for each in results) / NANO_USD_PER_CENT
 
 
-async def read_paid_counts(cluster):
-    """Return the prompt and the completion tokens in the ledger."""
+async def read_ledger_rows(cluster):
     objects = MemoryObjectStore(cluster.object_service.database)
     store = LedgerStore(objects, METRO, cluster.runtime.generate_secret)
     await store.merge_deltas()
-    rows = (await store.read_month(format_month(cluster.runtime.get_wall_time()))).gpus.values()
-    names = "prompt_tokens", "completion_tokens"
+    return (await store.read_month(format_month(cluster.runtime.get_wall_time()))).gpus.values()
+
+
+async def read_paid_counts(cluster):
+    """Return the prompt and the completion tokens in the ledger."""
+    rows, names = await read_ledger_rows(cluster), ("prompt_tokens", "completion_tokens")
     return [sum(sum_labels(each, name) for each in rows) for name in names]
+
+
+async def check_bills(fleet, expected_counts):
+    """Check each request's billed completion tokens, and that the homes are paid for the same."""
+    await asyncio.sleep(BILLING_DELAY_S)
+    counts = collections.Counter()
+    for record in list_written_usage(fleet.cluster, METRO):
+        assert record.tenant == "tenant", "another tenant is billed"
+        counts[record.request_id] += record.completion_tokens
+    assert +counts == expected_counts, f"{counts} is billed, expected {expected_counts}"
+    _, paid_count = await read_paid_counts(fleet.cluster)
+    assert paid_count == counts.total(), f"{paid_count} of {counts.total()} tokens are paid"
 
 
 async def close_stream(fleet, router_id, body, key):
@@ -129,6 +149,93 @@ class BillLateFetch(BilledOperation):
 
     async def fetch_answer(self):
         await self.fleet.call_until_success(ENTRY_ROUTER, "GET", f"responses/{self.request_id}")
+
+
+class BillBackgroundAnswer(BillAnswer):
+    """The concurrent call fetches the answer too."""
+
+    has_concurrent_call = True
+    stride_factor = 2
+    body = BODY | {"background": True}
+
+    async def run(self):
+        await self.fleet.call_like_sdk(ENTRY_ROUTER, "POST", "responses", self.body, key="key")
+
+    async def fetch_answer(self):
+        call, router_id = self.fleet.call_until_success, METRO_ROUTERS[1]
+        created = await call(router_id, "POST", "responses", self.body, key="key")
+        await call(router_id, "GET", f"responses/{created['id']}?wait=30")
+
+    run_concurrently = fetch_answer
+
+
+class BillResumedStream(BillAnswer):
+    """The client closes its stream, and later streams the whole answer again."""
+
+    stride_factor = 2
+
+    async def run(self):
+        await close_stream(self.fleet, ENTRY_ROUTER, BODY, "key")
+
+    async def fetch_answer(self):
+        body = BODY | {"stream": True}
+        await self.fleet.call_until_success(METRO_ROUTERS[1], "POST", "responses", body, key="key")
+
+
+class ReadCosts(BilledOperation):
+    """A sum is whole, or an error."""
+
+    call_pattern = r"objects (get|list) (log|totals|tenant-rows|daily|ranges|usage)|router .*usage"
+    settle_s = 0.0
+
+    async def prepare(self):
+        await super().prepare()
+        for _ in range(2):
+            await self.fleet.call_until_success(ENTRY_ROUTER, "POST", "responses", BODY)
+            await asyncio.sleep(BILLING_DELAY_S)
+
+    async def run(self):
+        self.cents = await read_cents(self.fleet)
+
+    async def check_result(self):
+        for cents in self.cents, await read_cents(self.fleet):
+            assert cents in (2, "status 503", "status 0"), f"the API gives {cents} of 2 cents"
+
+
+class PayAvailability(Operation):
+    """Idle GPUs are paid for each second once. The routers write deltas, and merge them."""
+
+    call_pattern = r"objects (write|delete) ledger"
+    settle_s = WRITE_INTERVAL_S + 5
+    max_calls_per_label = 8
+    stride_factor = 2
+
+    def start_services(self, router):
+        ledger = LedgerService(router)
+        if router.config.metro == METRO:
+            self.ledger = ledger
+        return ledger.run(), ledger.availability.run()
+
+    async def run(self):
+        async def merge_deltas(ledger):
+            for _ in range(2):
+                await asyncio.sleep(12)
+                with contextlib.suppress(StorageError):
+                    await ledger.open_current_store(0)
+
+        self.started_at = self.fleet.cluster.scheduler.now
+        self.fleet.cluster.routers[METRO_ROUTERS[1]].process.start_task(merge_deltas(self.ledger))
+
+    async def check_result(self):
+        await asyncio.sleep(self.settle_s)
+        elapsed_s = self.fleet.cluster.scheduler.now - self.started_at
+        rows = await read_ledger_rows(self.fleet.cluster)
+        seconds = [each.get("available_ticks", 0) / TICKS_PER_S for each in rows]
+        assert len(seconds) == 2, f"the ledger has {len(seconds)} of 2 GPUs"
+        # The last write is up to an interval ago, and the first sample follows the start.
+        assert all(-WRITE_INTERVAL_S - 10 < each - elapsed_s < 10 for each in seconds), (
+            f"{seconds} s are paid after {elapsed_s:.0f} s"
+        )
 
 
 class ReachSpendLimit(Operation):

@@ -4,13 +4,18 @@ docs/contributing.md describes how to add an operation.
 """
 
 import asyncio
+import contextlib
 import functools
+import os
 import re
 import traceback
 
 from hearthline.testbed.simulator.scheduler import SimulationError
 from tests.support.sweep.faults import CallId, Fault, Injector
 from tests.support.sweep.fleet import Fleet
+
+MIN_LATE_DELAY_S = float(os.environ.get("SWEEP_LATE_DELAY_S", 0))
+"""4000 makes each late write outlast every timer, and takes minutes for each."""
 
 
 class Operation:
@@ -28,6 +33,8 @@ class Operation:
     late_delay_s = 0.0
     """The time between `delete_data` and a late write. It must exceed each guard's timeout."""
     has_concurrent_call = False
+    stride_factor = 1
+    """It multiplies a stride above 1, for an operation whose calls others mostly have too."""
     max_calls_per_label = 4
     """Later calls with one label are polls, or further rounds of a loop."""
     last_write: CallId | None = None
@@ -37,6 +44,8 @@ class Operation:
 
     def __init__(self, fault: Fault | None):
         self.fault = fault
+        self.patches = contextlib.ExitStack()
+        """It is closed after the run."""
         self.fleet = Fleet(self.start_services, **dict(self.scenario_fields))
 
     def start_services(self, router):
@@ -88,11 +97,13 @@ def run_operation(operation_type, fault=None, target=None) -> Injector:
         await operation.check_result()
         await operation.delete_data()
         for apply_write in injector.late_writes:
-            await asyncio.sleep(operation.late_delay_s)
+            await asyncio.sleep(max(operation.late_delay_s, MIN_LATE_DELAY_S))
             apply_write()
+            await asyncio.sleep(1)  # A call to a router takes time.
             await operation.check_late_write()
 
-    fleet.run(run_steps)
+    with operation.patches:
+        fleet.run(run_steps)
     return injector
 
 
@@ -110,6 +121,7 @@ def list_calls(operation_type) -> list[CallId]:
 def sweep_operation(operation_type, fault: Fault, stride: int = 1) -> list[str]:
     """Return the violations of the runs with `fault`, at each `stride`-th of the calls."""
     targets = [each for each in list_calls(operation_type) if fault.applies_to(each.label)]
+    stride *= operation_type.stride_factor if stride > 1 else 1
     violations = []
     for target in targets[fault.value % stride :: stride]:
         try:

@@ -15,13 +15,13 @@ from hearthline.node.engines.generic import (
     create_refusal,
 )
 from hearthline.node.engines.health import HealthMonitor
-from hearthline.node.engines.image_sizes import check_image_sizes
 from hearthline.node.interfaces import EngineCall, EngineListener, HealthHandler, JsonObject
 from hearthline.node.time_budget import HIDDEN_WORK_TIMEOUT_S, STOP_TIMEOUT_S
 from hearthline.protocol.capabilities import Capability, list_required_capabilities
 from hearthline.protocol.engine_request import compute_logprob_token_limit, decode_granted_request
 from hearthline.protocol.errors import RequestError
 from hearthline.protocol.history import PromptError
+from hearthline.protocol.image_sizes import check_image_sizes
 from hearthline.protocol.messages import MAX_TOOL_SILENCE_S, StopReason
 from hearthline.runtime import Runtime
 
@@ -381,7 +381,10 @@ class HttpEngine:
         for capability, param in list_required_capabilities(request, defaults=request):
             if capability not in self.health.adapter.capabilities:
                 raise create_refusal(f"`{param}` needs `{capability}`, which the engine lacks")
-        check_image_sizes(request)
+        try:
+            check_image_sizes(request)
+        except RequestError as error:
+            raise create_refusal(error.failure.message) from None
 
     async def _prepare_call(self, request: JsonObject, call: _Call) -> None:
         try:

@@ -85,6 +85,8 @@ class Endpoints(abc.ABC):
     default_wait_s = 0.0
     state_has_output = True
     """Whether `_encode_state` includes a completion's text."""
+    streams_failures = False
+    """Whether a stream of a failed request gets events, instead of the failure's HTTP status."""
 
     def __init__(self, service: RequestService, catalogue: Catalogue, runtime: Runtime) -> None:
         self._catalogue = catalogue
@@ -231,6 +233,7 @@ class Endpoints(abc.ABC):
             cursor,
             prove_key(self._service, request),
             is_continuation=request.call.is_standby_replay,
+            returns_failure=self.streams_failures,
         )
         hold_state(request, state)
         if isinstance(state, Outcome):

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from hearthline.journal.records import Mode, Prompt
 from hearthline.protocol.errors import Failure, RequestError
+from hearthline.protocol.image_sizes import check_image_sizes
 from hearthline.registry.routing import Route, build_route
 from hearthline.router.admission.control import check_context
 from hearthline.router.api import inputs
@@ -131,6 +132,8 @@ class SubmissionBuilder:
         model = self._catalogue.get_model(name)
         engine_request = build_engine_request(parsed.chat_fields, model)
         engine_request["model"] = name
+        if parsed.mode is Mode.BACKGROUND:  # Its reply precedes the agent's check.
+            check_image_sizes(engine_request)
         if is_prewarm := parsed.options.is_prewarm:
             limit_to_prefill(engine_request)
         body, defaults = msgspec.json.encode(engine_request), msgspec.structs.asdict(model.sampling)

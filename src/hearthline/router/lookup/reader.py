@@ -30,7 +30,7 @@ _CONTINUATIONS = (
     Operation.ABANDON,
     Operation.RELEASE,
 )
-_KEYLESS_STEPS = (TurnStep.READ, TurnStep.ERASE, TurnStep.SETTLE)
+_KEYLESS_STEPS = (TurnStep.READ, TurnStep.ERASE, TurnStep.SETTLE, TurnStep.LINK)
 """Each reaches only a turn whose conversation or response is in the caller's metro."""
 _RELEASE_TIMEOUT_S = 15.0
 _RETRY_DELAY_S = 0.25
@@ -100,6 +100,7 @@ class RequestReader:
         *,
         is_poll: bool = False,
         is_continuation: bool = False,
+        returns_failure: bool = False,
     ) -> RequestInfo | Outcome:
         operation = Operation.POLL if is_poll else Operation.DESCRIBE
         query = Query(
@@ -107,9 +108,10 @@ class RequestReader:
         )
         answer = await self._resolver.resolve_query(query)
         if cursor and answer.outcome:
-            if answer.outcome.failure:
+            if not answer.outcome.failure:
+                _check_cursor(cursor, answer.outcome)
+            elif not returns_failure:
                 raise RequestError(answer.outcome.failure)
-            _check_cursor(cursor, answer.outcome)
         return answer.outcome or answer.info
 
     async def describe_accepted(self, info: RequestInfo, key: KeyProof) -> RequestInfo | Outcome:

@@ -44,6 +44,8 @@ class TurnLookup:
                 await self._resolve_query(deletion)
             case TurnStep.CONFIRM:
                 await self._owed_turns.remove_turn(request_id)
+            case TurnStep.LINK:
+                await self._link_turn(tenant, request_id, call.other_id)
             case TurnStep.SETTLE:
                 if not parse_request_id(call.other_id, tenant):
                     raise RequestError(failures.NOT_FOUND)
@@ -64,6 +66,17 @@ class TurnLookup:
         context = msgspec.json.encode(TurnContext(conversation_id))
         info = replace(build_unknown_info(response_id, tenant), api_context=context)
         return Answer(info, Outcome(info, 1, None, 0.0, is_deleted=True))
+
+    async def _link_turn(self, tenant: str, response_id: str, conversation_id: str) -> None:
+        """The caller is believed only for a response that is gone, and has no link."""
+        try:
+            answer = await self._find_turn(tenant, response_id)
+            conversation_id = _check_conversation(answer, conversation_id)
+        except RequestError as error:
+            is_gone = failures.is_absence(error) or failures.is_damage(error)
+            if not is_gone or error.failure.code == failures.NOT_FOUND.code:
+                raise
+        await self._objects.create_turn_link(tenant, response_id, conversation_id)
 
     async def _read_turn(self, tenant: str, response_id: str, conversation_id: str) -> Answer:
         try:

@@ -131,6 +131,8 @@ class TurnStep(enum.IntEnum):
     """The conversation has the turn, so nothing more is owed."""
     SETTLE = enum.auto()
     """Addressed to the conversation: append the response `other_id`, if that is pending."""
+    LINK = enum.auto()
+    """Keep the tie for `FIND`, without the response's state."""
 
 
 class TurnCall(msgspec.Struct, frozen=True):
@@ -253,11 +255,12 @@ class RequestService(Protocol):
         *,
         is_poll: bool = False,
         is_continuation: bool = False,
+        returns_failure: bool = False,
     ) -> RequestInfo | Outcome:
         """Return at once the outcome if there is one, and check that `cursor` can be served.
 
-        With a `cursor`, a failed request raises its stored failure. Here and below, another metro
-        that holds the request checks `key`, the result of `prove_key`.
+        With a `cursor`, a failed request raises its stored failure, unless `returns_failure`. Here
+        and below, another metro that holds the request checks `key`, the result of `prove_key`.
         With `is_poll`, the call does not wait for a silent owner.
         """
 

@@ -234,6 +234,27 @@ class ConversationAccess:
         self._runtime.rng.shuffle(due_ids)  # Those that fail must not use up every pass.
         return await self._erase_responses(due_ids[:max_count]) == len(response_ids)
 
+    async def link_turns(self) -> bool:
+        """Have each appended turn linked. Return whether any may have lacked its link."""
+        if (stored := await self.store.load_document()).has_links:
+            return False
+        response_ids = dict.fromkeys(each.response_id for each in stored.items if each.response_id)
+
+        async def link_turn(response_id: str) -> None:
+            try:
+                await self._call_turn(TurnStep.LINK, response_id)
+            except RequestError as error:
+                if not (failures.is_absence(error) or failures.is_damage(error)):
+                    raise
+
+        def mark_linked(document: Document) -> Document:
+            added_ids = (each.response_id for each in document.items if each.response_id)
+            return replace(document, has_links=all(each in response_ids for each in added_ids))
+
+        await map_concurrently(link_turn, response_ids)
+        await self.store.update_document(mark_linked)
+        return True
+
     async def _erase_responses(self, response_ids: Sequence[str]) -> int:
         """Return how many were erased. A failure stops no other, and a lost metro causes none."""
         errors: list[RequestError] = []
@@ -278,9 +299,16 @@ class ConversationAccess:
             if isinstance(result, Outcome) or _is_absent(result)
         }
 
+        has_old_turn = any(
+            isinstance(each, Outcome) and not (each.failure or each.info.is_turn)
+            for each in results.values()
+        )
+
         def end_turns(document: Document) -> Document:
             for response_id, items in items_by_id.items():
                 document = document.end_turn(response_id, items)
+            if document.has_links and has_old_turn:
+                document = replace(document, has_links=False)
             return change(document) if change else document
 
         if not items_by_id:

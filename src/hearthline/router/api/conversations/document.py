@@ -107,6 +107,8 @@ class Document(msgspec.Struct, frozen=True):
     """The latest changes that must not apply twice, and the hashes of the latest erased turns."""
     removed_indexes: dict[bytes, int] = {}
     """The index that each of the latest removed items would have, by the hash of its ID."""
+    has_links: bool = False
+    """Whether each appended turn's metro has its link. A write by release 0.9.0 resets it."""
     open_calls: dict[str, OpenCall] = {}
     """The latest ones, by the IDs of their responses."""
 

@@ -120,7 +120,9 @@ class ConversationEndpoints:
         conversation_id = self._service.create_conversation_id(tenant)
         encoded = await self._encode_items(request, fields.items or [])
         items = _build_items(encoded, compute_digest(conversation_id.encode(), *encoded))
-        document = Document(int(self._runtime.get_wall_time()), fields.metadata or {})
+        document = Document(
+            int(self._runtime.get_wall_time()), fields.metadata or {}, has_links=True
+        )
         access = self._conversations.open_conversation(request, conversation_id)
         await access.store.create_document(document.append_items(items))
         return _render_conversation(access, document)

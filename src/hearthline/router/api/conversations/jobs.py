@@ -14,6 +14,7 @@ from hearthline.registry.key_proofs import NO_KEY
 from hearthline.router import failures
 from hearthline.router.api.conversations.access import Conversations
 from hearthline.router.api.conversations.tenant_cleaner import ConversationCleaner
+from hearthline.router.api.conversations.turn_linker import TurnLinker
 from hearthline.router.core import Router
 from hearthline.router.requests.interfaces import RequestService, TurnCall, TurnStep
 from hearthline.router.subsystems import Loop
@@ -133,7 +134,8 @@ def serve_conversations(router: Router) -> list[Loop]:
     jobs = ConversationJobs(router.service, router.runtime, router.journal, objects)
     router.ingress.resolver.turns.settle_turn = jobs.settle_turn
     cleaner = ConversationCleaner(router.service, router.runtime, router.registry, objects)
-    return [*jobs.list_loops(router.jobs), cleaner.run(router.jobs)]
+    linker = TurnLinker(router.runtime, Conversations(router.service, router.runtime), objects)
+    return [*jobs.list_loops(router.jobs), cleaner.run(router.jobs), linker.run(router.jobs)]
 
 
 @contextlib.contextmanager

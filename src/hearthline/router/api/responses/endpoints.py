@@ -158,6 +158,7 @@ class ResponsesEndpoints(Endpoints):
 
     path = "/v1/responses"
     deleted_object = "response.deleted"
+    streams_failures = True
 
     def __init__(
         self,

@@ -4,9 +4,9 @@ import base64
 import struct
 from collections.abc import Iterator
 from string import ascii_letters, digits
+from typing import Any
 
-from hearthline.node.engines.generic import create_refusal
-from hearthline.node.interfaces import JsonObject
+from hearthline.protocol.validation import create_invalid_request_error
 
 MAX_PIXEL_COUNT = 1 << 26
 _PNG_SIGNATURE = b"\x89PNG\r\n\x1a\n"
@@ -20,8 +20,8 @@ _NON_BASE64_BYTES = bytes(set(range(256)) - set(f"{ascii_letters}{digits}+/".enc
 _FRAME_MARKERS = frozenset(range(0xC0, 0xD0)) - {0xC4, 0xC8, 0xCC}
 
 
-def check_image_sizes(request: JsonObject) -> None:
-    """Raise `EngineError` if the images of `request` exceed `MAX_PIXEL_COUNT` together."""
+def check_image_sizes(request: dict[str, Any]) -> None:
+    """Raise `RequestError` if the images of `request` exceed `MAX_PIXEL_COUNT` together."""
     pixel_count = 0
     for message in request.get("messages", ()):
         for part in message["content"] if isinstance(message.get("content"), list) else ():
@@ -29,7 +29,7 @@ def check_image_sizes(request: JsonObject) -> None:
                 case {"image_url": {"url": url}}:
                     pixel_count += _count_pixels(_decode_url(url))
     if pixel_count > MAX_PIXEL_COUNT:
-        raise create_refusal(
+        raise create_invalid_request_error(
             f"the images have {pixel_count} pixels, expected at most {MAX_PIXEL_COUNT}"
         )
 
@@ -45,7 +45,7 @@ def _decode_url(url: str) -> bytes:
 
 
 def _count_pixels(image: bytes) -> int:
-    """Return 0 for a truncated header. Raise `EngineError` if the size cannot be read."""
+    """Return 0 for a truncated header. Raise `RequestError` if the size cannot be read."""
     try:
         width, height = _read_size(image)
     except struct.error:
@@ -69,7 +69,7 @@ def _read_size(image: bytes) -> tuple[int, ...]:
                 return struct.unpack_from(">HH", image, offset + 5)
     if len(image) < _MIN_HEADER_BYTES:
         return 0, 0
-    raise create_refusal(
+    raise create_invalid_request_error(
         "the pixels of an `image_url` cannot be counted, expected PNG, JPEG, GIF, BMP or WebP"
     )
 
