@@ -5,7 +5,6 @@ import gc
 import json
 
 import pytest
-from msgspec.structs import replace
 
 from hearthline.objects.interface import StoredObject
 from hearthline.registry.state import CURRENT
@@ -14,31 +13,23 @@ from hearthline.router.batches.quota import StorageQuota
 from hearthline.router.requests.interfaces import Submission
 from hearthline.testbed.fake_engine.config import MODEL
 from hearthline.testbed.scenario import Metro
-from hearthline.testbed.simulator import cluster as cluster_module
 from tests.support.batches import build_line, encode_lines
-from tests.support.expected_failures import expect_failure
 from tests.support.simulator import METRO
 from tests.support.sweep.batches import (
     OTHER_ROUTER,
     ROUTER,
     SECRET,
+    add_absent_model,
     build_creation,
     build_input,
     create_batch,
+    create_uneven_fleet,
     upload_file,
     wait_for_end,
 )
 from tests.support.sweep.fleet import ENTRY_ROUTER, Fleet
 
 pytestmark = pytest.mark.filterwarnings("ignore:coroutine .* was never awaited")
-
-
-def add_absent_model(fleet):
-    for simulated in fleet.cluster.routers.values():
-        catalogue = simulated.router.catalogue
-        catalogue.set_entries(
-            catalogue.entries | {"absent": next(iter(catalogue.entries.values()))}
-        )
 
 
 def list_paths(fleet, directory):
@@ -283,19 +274,24 @@ def test_line_that_refers_to_an_unlisted_metro_gets_its_error():
     fleet.run(run_steps)
 
 
-@expect_failure("K1322: the claim is in the metro of the input file")
-def test_key_creates_one_batch_in_the_fleet():
+@pytest.mark.parametrize("delay_s", [0, 0.2, 0.4, 5])
+def test_key_creates_one_batch_in_the_fleet(delay_s):
+    """K1322."""
     fleet = Fleet()
 
+    async def create_batch(router_id, file, delay_s=0):
+        await asyncio.sleep(delay_s)
+        creation = build_creation(file["id"])
+        return (await fleet.call(router_id, "POST", "batches", creation, key="a")).status
+
     async def run_steps():
-        statuses = []
-        for router_id in ROUTER, ENTRY_ROUTER:
-            file = await upload_file(fleet.call_until_success, build_input(), router_id)
-            creation = build_creation(file["id"])
-            statuses.append(
-                (await fleet.call(router_id, "POST", "batches", creation, key="a")).status
-            )
-        assert statuses == [200, 422]
+        first, second = [
+            (each, await upload_file(fleet.call_until_success, build_input(), each))
+            for each in (ROUTER, ENTRY_ROUTER)
+        ]
+        statuses = await asyncio.gather(create_batch(*first), create_batch(*second, delay_s))
+        assert statuses == [200, 422] if delay_s == 5 else sorted(statuses)[1] == 422
+        assert [await create_batch(*first), await create_batch(*second)] == statuses
 
     fleet.run(run_steps)
 
@@ -305,15 +301,7 @@ def test_flex_requests_that_wait_for_one_gpu_do_not_hold_back_a_batch(
     monkeypatch, has_absent_homes
 ):
     """K1968 and K1995."""
-    build_node_config = cluster_module.build_node_config
-
-    def build_config_with_context(plan, home, settings):
-        config = build_node_config(plan, home, settings)
-        context_tokens = 32_768 if home.node_id == next(iter(plan.homes)) else 2048
-        return replace(config, engines=(replace(config.engines[0], context_tokens=context_tokens),))
-
-    monkeypatch.setattr(cluster_module, "build_node_config", build_config_with_context)
-    fleet = Fleet(metros=(Metro("entry", nodes=0, routers=1), Metro(METRO, nodes=4, routers=2)))
+    fleet = create_uneven_fleet(monkeypatch)
     body = {"model": MODEL, "input": "word " * 2500, "background": True, "service_tier": "flex"}
     body |= {"fake_output_tokens": 3000}
 

@@ -67,7 +67,7 @@ class World:
     def resolve_model(self, name):
         return name
 
-    def get_window(self, source, model):
+    def get_window(self, source, model, requirements):
         return Window(lambda: {"metro": 8}, lambda: self.scheduler.now)
 
     async def run_line(self, source, body, slot, resize_line):

@@ -23,13 +23,16 @@ def run_line(monkeypatch, source, local_results):
     """Run a line whose first request gets 401. `local_results` are the feeder's key checks."""
     router = Mock(runtime=Runtime(), **{"get_routing.return_value": None})
     router.config.metro, router.fleet.count_slots.return_value = "metro", 1
+    router.fleet.get_pool.return_value = None
     router.tenants.authenticate_hash.side_effect = local_results
     results = RequestError(failures.INVALID_API_KEY), Mock(Outcome, failure=None)
     dispatcher = Mock(run_request=AsyncMock(side_effect=results), count_slots=lambda model: 1)
     monkeypatch.setattr(runner, "Dispatcher", lambda *_: dispatcher)
     monkeypatch.setattr(runner, "replace", lambda submission, **_: submission)
     codec = Mock(
-        parse_body=AsyncMock(return_value=Mock(byte_count=1, **{"route.metro": None})),
+        parse_body=AsyncMock(
+            return_value=Submission("tenant", "model", Prompt(b"", 0, []), Mode.BLOCKING, 0.0)
+        ),
         encode_completion=AsyncMock(),
     )
     line_runner, result = LineRunner(router, codec, None), LaneKey("model")
@@ -60,6 +63,7 @@ def test_line_tries_every_metro_before_it_fails_for_a_missing_capability(monkeyp
         runtime=Runtime(), **{"get_routing.return_value.rank_metros.return_value": metros}
     )
     router.ingress.metros.count_slots.return_value = 1
+    router.fleet.get_pool.return_value = None
 
     async def run_request(submission, handle_acceptance):
         if submission.route.metro != metros[-1]:

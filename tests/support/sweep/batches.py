@@ -4,10 +4,15 @@ import asyncio
 import json
 from unittest import mock
 
+from msgspec.structs import replace
+
 from hearthline.router.batches.records import COMPLETION_WINDOW_S, PART_BYTES
 from hearthline.router.batches.store import BatchStore
+from hearthline.testbed.scenario import Metro
+from hearthline.testbed.simulator import cluster as cluster_module
 from tests.support.batches import CHAT_PATH, FINAL_STATUSES, build_line, encode_lines
-from tests.support.sweep.fleet import ENTRY_ROUTER, METRO_ROUTERS
+from tests.support.simulator import METRO
+from tests.support.sweep.fleet import ENTRY_ROUTER, METRO_ROUTERS, Fleet
 from tests.support.sweep.money import check_bills
 from tests.support.sweep.runner import Operation
 
@@ -15,6 +20,26 @@ SECRET = "the-secret-line"
 OTHER_CONTENT = b"{}\n"
 ROUTER, OTHER_ROUTER = METRO_ROUTERS
 _FORM_HEADERS = {"Content-Type": "multipart/form-data; boundary=boundary"}
+
+
+def create_uneven_fleet(monkeypatch):
+    """One of its four homes has a context of 32,768 tokens, and the others have 2,048."""
+    build_node_config = cluster_module.build_node_config
+
+    def build_config_with_context(plan, home, settings):
+        config = build_node_config(plan, home, settings)
+        context_tokens = 32_768 if home.node_id == next(iter(plan.homes)) else 2048
+        return replace(config, engines=(replace(config.engines[0], context_tokens=context_tokens),))
+
+    monkeypatch.setattr(cluster_module, "build_node_config", build_config_with_context)
+    return Fleet(metros=(Metro("entry", nodes=0, routers=1), Metro(METRO, nodes=4, routers=2)))
+
+
+def add_absent_model(fleet):
+    for simulated in fleet.cluster.routers.values():
+        catalogue = simulated.router.catalogue
+        entry = next(iter(catalogue.entries.values()))
+        catalogue.set_entries(catalogue.entries | {"absent": entry})
 
 
 def build_input(line_count=3, **fields):

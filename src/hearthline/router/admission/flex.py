@@ -3,6 +3,7 @@
 from collections import Counter, OrderedDict
 from collections.abc import Callable
 from dataclasses import dataclass, field
+from typing import NamedTuple
 
 from hearthline.journal.records import Prompt
 from hearthline.protocol.capabilities import Capability
@@ -14,6 +15,24 @@ _PRIOR_DEADLINE_FRACTION = 0.1
 """The spare capacity counts as if it had been measured for this part of the deadline."""
 
 
+class Requirements(NamedTuple):
+    """What a request needs of a GPU."""
+
+    context_tokens: int = 0
+    """A power of 2, so that there are few distinct values."""
+    capabilities: tuple[Capability, ...] = ()
+
+    def fits_every_gpu(self, pool: Pool) -> bool:
+        required = self.capabilities
+        return self.context_tokens <= pool.min_context_tokens and (
+            not required or pool.select_capable_kinds(required).issuperset(pool.list_kinds())
+        )
+
+
+def get_requirements(prompt: Prompt) -> Requirements:
+    return Requirements(1 << prompt.token_count.bit_length(), prompt.features.capabilities)
+
+
 @dataclass(slots=True)
 class FlexBacklog:
     """One tenant's flex work for one model at this router, since it last had none."""
@@ -22,8 +41,7 @@ class FlexBacklog:
     request_count: int = 0
     waiting_count: int = 0
     """The requests that no GPU has pulled yet."""
-    waiting_counts: Counter[tuple[int, tuple[Capability, ...]]] = field(default_factory=Counter)
-    """The same, by the bit length of the prompt's token count and by the required capabilities."""
+    waiting_counts: Counter[Requirements] = field(default_factory=Counter)
     unfinished_gpu_s: float = 0.0
     finished_gpu_s: float = 0.0
     serial_duration_s: float = 0.0
@@ -33,17 +51,12 @@ class FlexBacklog:
 
     def add_waiting(self, prompt: Prompt, count: int) -> None:
         self.waiting_count += count
-        self.waiting_counts[prompt.token_count.bit_length(), prompt.features.capabilities] += count
+        self.waiting_counts[get_requirements(prompt)] += count
 
     def count_unrestricted(self, pool: Pool) -> int:
         """Return the waiting requests that every GPU can run now, so that no GPU is free."""
-        kinds = pool.list_kinds()
-        return sum(
-            count
-            for (bit_length, required), count in self.waiting_counts.items()
-            if 1 << bit_length <= pool.min_context_tokens
-            and (not required or pool.select_capable_kinds(required).issuperset(kinds))
-        )
+        counts = self.waiting_counts.items()
+        return sum(count for each, count in counts if each.fits_every_gpu(pool))
 
     def estimate_wait_s(
         self, pool: Pool, metro_count: float, deadline_s: float, now: float

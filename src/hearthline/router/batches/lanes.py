@@ -51,7 +51,9 @@ class LaneFeeder:
 
     def _add_lines(self, key: LaneKey, indexes: Iterable[int]) -> None:
         if key not in self._lanes:
-            self._lanes[key] = Lane(key, self._runner.get_window(self._source, key.model))
+            self._lanes[key] = Lane(
+                key, self._runner.get_window(self._source, key.model, key.requirements)
+            )
         if key not in self._indexes:
             self._indexes[key] = array.array("I")
             self._group.create_task(self._feed_lane(self._lanes[key]))

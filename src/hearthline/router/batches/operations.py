@@ -2,12 +2,14 @@
 
 import asyncio
 import contextlib
+import functools
 import math
 from collections.abc import Callable
 
 import msgspec
 from msgspec.structs import replace
 
+from hearthline.archive.concurrency import map_concurrently
 from hearthline.billing.prices import Rates
 from hearthline.protocol.errors import Failure, RequestError
 from hearthline.registry.key_proofs import KeyProof
@@ -96,6 +98,7 @@ class Operations:
         limits: BatchLimits,
         announce_change: Callable[[str], None],
         list_rates: Callable[[], dict[str, Rates]],
+        list_other_metros: Callable[[], list[str]] = list,
     ) -> None:
         self._store = store
         self._journal = journal
@@ -104,6 +107,7 @@ class Operations:
         self.quota = StorageQuota(store, runtime, limits.stored_mib << 20)
         self._announce_change = announce_change
         self._list_rates = list_rates
+        self._list_other_metros = list_other_metros
 
     async def read_file(self, tenant: str, key: str) -> FileRecord:
         """A file whose record is damaged can still be listed and deleted."""
@@ -165,11 +169,14 @@ class Operations:
         if not (batch := await store.read_claim(tenant, key_hash) if key_hash else None):
             file, batch = await self._prepare_batch(tenant, request)
             if key_hash:
+                await self._check_other_claims(tenant, key_hash)
                 batch = await store.claim_idempotency_key(tenant, key_hash, batch)
         if any(getattr(batch, name) != getattr(request, name) for name in _REQUEST_FIELDS):
             raise RequestError(failures.KEY_REUSED)
         if key_hash and (state := await self._find_state(tenant, batch.key)):
             return state.batch
+        if key_hash:  # Of two metros that claim a key at once, at least one sees the other.
+            await self._check_other_claims(tenant, key_hash)
         file = file or await self._read_input_file(tenant, batch.input_file_key)
         entry = await build_queue_entry(
             batch, file.parts, request.key, self._journal, self._runtime
@@ -216,6 +223,15 @@ class Operations:
         queue = await self._store.list_tenant_queue(tenant)
         keys = {*(each.key for each in queue), *await self._store.list_batch_keys(tenant)}
         return query.select_keys(sorted(keys))
+
+    async def _check_other_claims(self, tenant: str, key_hash: str) -> None:
+        """Refuse a key that another metro has, whose batch therefore has another input file."""
+        find_time = functools.partial(self._store.find_claim_time, tenant=tenant, key_hash=key_hash)
+        times = await map_concurrently(find_time, self._list_other_metros())
+        # A metro that is down deletes no claim.
+        min_time = self._runtime.get_wall_time() - COMPLETION_WINDOW_S
+        if any(each is not None and each > min_time for each in times):
+            raise RequestError(failures.KEY_REUSED)
 
     async def _find_state(self, tenant: str, key: str) -> BatchState | None:
         """Return the batch's state, after completing a creation that has only queued it."""

@@ -9,7 +9,7 @@ import functools
 import logging
 import math
 import weakref
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Hashable, Mapping
 from http import HTTPStatus
 from typing import NamedTuple, Protocol
 
@@ -23,6 +23,7 @@ from hearthline.registry.key_proofs import KeyProof
 from hearthline.registry.routing import Route
 from hearthline.registry.state import KEY_ID_LENGTH
 from hearthline.router import failures
+from hearthline.router.admission.flex import Requirements, get_requirements
 from hearthline.router.batches.dispatch import Dispatcher
 from hearthline.router.batches.lines import parse_model
 from hearthline.router.batches.pacing import CpuPacer
@@ -35,6 +36,8 @@ from hearthline.router.rpc.queries import Operation, Query
 
 _DEADLINE_MS = 120_000
 """The wait in one metro's queue after which a line is placed again."""
+_SMALL_CONTEXT_TOKENS = 2048
+"""The context that every GPU is assumed to have."""
 _MAX_FAILURE_COUNT = 3
 """The limit on a line's requests that ran, and ended with a 5xx."""
 _METRO_POLL_S = 2.0
@@ -99,7 +102,7 @@ class LineRunner:
         self._router = router
         self._codec = codec
         self._dispatcher = Dispatcher(router, pacer)
-        self._windows = weakref.WeakValueDictionary[tuple[str, str, bool], Window]()
+        self._windows = weakref.WeakValueDictionary[Hashable, Window]()
         self._first_refused_at = -math.inf
         """When a metro first refused a line for its homes, within `_POLL_LIFETIME_S`."""
 
@@ -109,10 +112,12 @@ class LineRunner:
         name = catalogue.resolve_alias(name or "")
         return name if name in catalogue.entries or name in catalogue.list_names() else ""
 
-    def get_window(self, source: LineSource, model: str) -> Window:
-        key = source.tenant, model, source.has_proof
+    def get_window(
+        self, source: LineSource, model: str, requirements: Requirements | None = None
+    ) -> Window:
+        key = source.tenant, model, source.has_proof, requirements
         if not (window := self._windows.get(key)):
-            count_slots = functools.partial(self._count_slots, *key)
+            count_slots = functools.partial(self._count_slots, *key[:3])
             window = self._windows[key] = Window(count_slots, self._router.runtime.get_time)
         return window
 
@@ -178,10 +183,20 @@ class LineRunner:
             return key._replace(is_unparsed=True)
         if (metro := submission.route.metro) and metro != slot.metro:
             return key._replace(required_metro=metro, is_unparsed=False)
+        if not key.requirements and (requirements := self._find_restriction(submission)):
+            return key._replace(requirements=requirements, is_unparsed=False)
         if not resize_line(size_bytes := len(body) + submission.byte_count):
             return key._replace(size_bytes=1 << (MIN_LINE_BYTES + size_bytes).bit_length())
         rates = source.rates.get(submission.model)
         return replace(submission, batch_id=source.batch_id, deadline_ms=_DEADLINE_MS, rates=rates)
+
+    def _find_restriction(self, submission: Submission) -> Requirements | None:
+        """Return what the line needs, if it could wait while GPUs that lack it are idle."""
+        tokens, capabilities = get_requirements(submission.prompt)
+        requirements = Requirements(tokens if tokens > _SMALL_CONTEXT_TOKENS else 0, capabilities)
+        pool = self._router.fleet.get_pool(submission.model)
+        is_common = requirements.fits_every_gpu(pool) if pool else not any(requirements)
+        return None if is_common else requirements
 
     async def _run_submission(
         self, source: LineSource, submission: Submission, slot: Slot

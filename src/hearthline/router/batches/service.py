@@ -90,6 +90,7 @@ class BatchService:
             limits,
             self._feeder.announce_change,
             router.catalogue.list_batch_rates,
+            lambda: [each for each in self._list_metros() if each != self.metro],
         )
         route = self._route_operation
         self.read_file = route(local.read_file, FileKey, FileRecord, FILE_NOT_FOUND)
@@ -124,11 +125,7 @@ class BatchService:
                         raise
                 return []
 
-        routing = self._router.get_routing()
-        metros = {self.metro, *(each.name for each in self._router.config.metros)}
-        pages = await asyncio.gather(
-            *map(list_metro, metros - {*(routing.lost_metros if routing else ())})
-        )
+        pages = await asyncio.gather(*map(list_metro, self._list_metros()))
         locations = sorted((each for page in pages for each in page), reverse=query.is_descending)
         return locations[: query.limit]
 
@@ -146,6 +143,11 @@ class BatchService:
                 is_store = isinstance(error, ObjectStoreUnavailableError)
                 failure = _STORE_UNAVAILABLE if is_store else failure
         raise failures.create_client_error(failure, self.runtime.add_jitter)
+
+    def _list_metros(self) -> list[str]:
+        routing = self._router.get_routing()
+        metros = {self.metro, *(each.name for each in self._router.config.metros)}
+        return sorted(metros - {*(routing.lost_metros if routing else ())})
 
     def _route_operation(
         self,

@@ -300,6 +300,13 @@ class BatchStore:
     async def read_claim(self, tenant: str, key_hash: str) -> Batch | None:
         return await self._read_value(Batch, "claims", tenant, key_hash)
 
+    async def find_claim_time(self, metro: str, tenant: str, key_hash: str) -> float | None:
+        """Return the wall time of another metro's claim, whose objects can only be listed."""
+        directory = f"batches/{metro}/claims/{tenant}"
+        path = f"{directory}/{key_hash}"
+        infos = await self._objects.list_objects(directory, path[:-1], limit=1)
+        return next((each.modified_at for each in infos if each.path == path), None)
+
     async def delete_claim(self, tenant: str, key_hash: str) -> None:
         await self._objects.delete_object(await self._locate("claims", tenant, key_hash))
 

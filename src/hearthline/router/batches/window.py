@@ -13,6 +13,7 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
+from hearthline.router.admission.flex import Requirements
 from hearthline.router.memory_budget import MemoryBudget
 
 MAX_HELD_BYTES = 128 << 20
@@ -71,6 +72,8 @@ class LaneKey(NamedTuple):
     """The memory to wait for, if the line's prompt has not fitted. A power of 2."""
     is_unparsed: bool = False
     """Whether what the line refers to could not be read."""
+    requirements: Requirements | None = None
+    """Set if some GPUs may be unable to run the line. Such lines have windows of their own."""
 
 
 @dataclass(slots=True)
@@ -141,7 +144,7 @@ class Slot:
 
 
 class Window:
-    """The running lines of one tenant and model. A busy metro holds only its own share."""
+    """The running lines of one tenant, model and `Requirements`. Each metro has its own share."""
 
     def __init__(
         self, count_slots: Callable[[], dict[str, int]], get_time: Callable[[], float]
