@@ -14,4 +14,4 @@
 
 **Test:** `tests/simulator/test_chain_copies.py::test_delete_of_a_conversation_erases_the_responses_that_were_sent_its_items`
 
-**Failed attempts:** None was built.
+**Failed attempts:** No fix can exist. The first run's request is equal, byte for byte, to one of an agent without a session, whose response no conversation's delete may erase.

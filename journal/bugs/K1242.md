@@ -17,3 +17,5 @@
 **Fix:** At the limit, a turn drops the oldest IDs whose responses have expired, and a delete of a response drops its ID. docs/api.md now lists the limit, which still applies to 8,192 unexpired failures.
 
 **Test:** `tests/simulator/test_conversation_jobs.py::test_expired_failures_do_not_end_a_conversation`. The open part is in the test after it.
+
+**Failed attempts:** Erasing the oldest failed response at the limit made it give 410 within its retention, although nobody had deleted it. Dropping only its ID would hide its text from the conversation's delete.

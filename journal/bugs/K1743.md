@@ -16,4 +16,5 @@
 
 **Test:** `tests/batches/test_progress.py::test_line_that_refers_to_an_unlisted_metro_gets_its_error`. The open part is in `tests/simulator/test_conversation_jobs.py::test_conversation_outlasts_the_removal_of_a_metro_without_forwarding`.
 
-**Failed attempts:** None was built. Treating such a metro as lost would confirm a delete before its erasure while a metro is being added. A fix needs the fleet's metros in the registry.
+**Failed attempts:** Treating an unlisted metro as lost passed the open test. It also confirmed a conversation's delete while a metro that was being added still served the text, which is [K1222](K1222.md).
+Both cases give the router the same configuration and registry, so only a statement of the operator can tell them apart. The forwarding table is that statement.

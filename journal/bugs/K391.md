@@ -21,11 +21,15 @@
 Admission also estimates the wait at the concurrency that the reservations allow. Of the same burst without a token limit, after one earlier completion,
 104 requests are now refused at once and 6 expire, instead of 110. In both cases 90 complete.
 
-Still open: that estimate is low on purpose, and a router that has completed no prompt of a similar size takes the output for empty.
-Assuming the token limit instead would refuse batches with short answers that fit.
+That estimate now includes 0.2 s of round trips for each request. In 8 simulated bursts of 48, up to 2 then expired, instead of 2 to 4.
+
+Still open: a router that has completed no prompt of a similar size takes the output for empty.
 
 **Test:** `tests/simulator/test_journal_shares.py::test_flex_reservation_follows_the_token_limit` and the test after it; the open part in `tests/simulator/test_journal_shares.py::test_flex_batch_that_its_reservations_delay_is_refused_or_completes`.
 
 **Cost:** One more pass over the body at the admission and at each start of a flex request.
 
-**Failed attempts:** None.
+**Failed attempts:** Both passed the open test.
+
+- Assuming the token limit until the first completion refused work that fits: 2 of 48 requests completed, instead of 15.
+- Reserving only 256 tokens let one tenant's running requests fill the journal, and another tenant got 503. That is [K183](K183.md).

@@ -27,7 +27,7 @@ from hearthline.router.config import BatchLimits
 from hearthline.router.fleet.loop_lag import LoopLag
 from hearthline.router.memory_budget import MemoryBudget
 from hearthline.router.tenant_slots import TenantSlots
-from hearthline.storage_errors import OutageError
+from hearthline.storage_errors import DamagedDataError, OutageError
 from hearthline.testbed.simulator.network import Host
 from hearthline.testbed.simulator.objects import (
     MemoryObjectStore,
@@ -241,5 +241,33 @@ def test_listing_that_lacks_a_file_erases_nothing(monkeypatch):
         await world.store.create_check(TENANT, ids.parse_data_key(file.key), 0)
         await world.run_cleaner()
         assert await world.read_rows(file.key) == [{}]
+
+    world.scheduler.run(run_test())
+
+
+def test_each_flipped_bit_of_a_record_is_detected():
+    """K2261."""
+    world = World(0)
+    objects = world.service.database.objects
+
+    async def run_test():
+        batch = await world.create_batch([build_line(0)])
+        (queued,) = await world.store.list_queue()
+        reads = {
+            "files": lambda: world.store.read_file(TENANT, batch.input_file_key),
+            "states": lambda: world.store.read_state(TENANT, batch.key),
+            "queue": lambda: world.store.read_queue_entry(queued),
+            "claims": lambda: world.store.read_claim(TENANT, 64 * "a"),
+        }
+        for directory, read in reads.items():
+            (path,), expected = world.list_paths(directory), await read()
+            stored = objects[path]
+            for index in range(len(stored.data)):
+                data = bytearray(stored.data)
+                data[index] ^= 1 << index % 8
+                objects[path] = stored._replace(data=bytes(data))
+                with contextlib.suppress(DamagedDataError):
+                    assert await read() == expected, (directory, index)
+            objects[path] = stored
 
     world.scheduler.run(run_test())

@@ -166,6 +166,19 @@ def test_answer_that_does_not_fit_is_reported_as_an_error(monkeypatch):
     client.run(run_steps)
 
 
+@expect_failure("K1224: a turn's outcome is final before its conversation knows the answer's size")
+def test_answer_that_does_not_fit_is_not_fetched_as_completed(monkeypatch):
+    monkeypatch.setattr(document, "MAX_APPENDED_BYTES", 100)
+    client = Client()
+
+    async def run_steps():
+        path = f"responses/{(await client.create_turn(background=True)).body['id']}?wait=10"
+        response = await client.fleet.call_until_success(ENTRY_ROUTER, "GET", path)
+        assert response["status"] == "failed" or await client.list_texts() == TURN
+
+    client.run(run_steps)
+
+
 def test_delete_erases_a_prewarm_and_leaves_nothing_that_keeps_the_metro():
     client = Client()
 

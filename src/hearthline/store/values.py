@@ -46,9 +46,10 @@ class Stored(msgspec.Struct, frozen=True, omit_defaults=True):
     """Base class of the journal's values."""
 
 
-def encode_value(value: object) -> bytes:
+def encode_value(value: object, *, needs_checksum: bool = False) -> bytes:
+    """The journal adds its own checksum. Elsewhere, only a compressed value has one."""
     payload = msgspec.msgpack.encode(value)
-    if len(payload) < _MIN_COMPRESSED_BYTES:
+    if len(payload) < _MIN_COMPRESSED_BYTES and not needs_checksum:
         return bytes([_VERSION]) + payload
     compressor = _small_compressor if len(payload) <= _MAX_SMALL_BYTES else _compressor
     return bytes([_VERSION | _COMPRESSED_FLAG]) + compressor.compress(payload)

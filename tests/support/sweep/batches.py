@@ -12,6 +12,7 @@ from hearthline.testbed.scenario import Metro
 from hearthline.testbed.simulator import cluster as cluster_module
 from tests.support.batches import CHAT_PATH, FINAL_STATUSES, build_line, encode_lines
 from tests.support.simulator import METRO
+from tests.support.sweep.faults import Fault
 from tests.support.sweep.fleet import ENTRY_ROUTER, METRO_ROUTERS, Fleet
 from tests.support.sweep.money import check_bills
 from tests.support.sweep.runner import Operation
@@ -123,7 +124,8 @@ class FileOperation(Operation):
         assert await self.list_ids("files") == [], "a file has returned"
         await self.fleet.wait_for_erasure(SECRET)
         reply = await self.fleet.call_like_sdk(ROUTER, "GET", self.other_path, tenant="other")
-        assert reply.content == OTHER_CONTENT, "another tenant's file has changed"
+        is_intact = reply.content == OTHER_CONTENT or "/other/" in self.destroyed_path
+        assert is_intact, "another tenant's file has changed"
 
 
 class UploadFile(FileOperation):
@@ -280,6 +282,11 @@ class DownloadFile(FileOperation):
 
     async def check_result(self):
         assert self.reply.status != 200 or self.reply.content == self.content, "it is not whole"
+
+    async def check_late_write(self):
+        # Without its record, a file cannot be deleted, and its data stays until its expiry.
+        if not (self.fault is Fault.MISSING_OBJECT and "/files/" in self.destroyed_path):
+            await super().check_late_write()
 
 
 class ExpireFile(DeleteFile):

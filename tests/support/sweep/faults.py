@@ -105,6 +105,7 @@ class Injector:
         self.late_writes: list[Callable[[], object]] = []
         self.concurrent_task: asyncio.Task | None = None
         self.outage_ends_at = 0.0
+        self.destroyed_path = ""
         self._fleet, self._scheduler = fleet, fleet.cluster.scheduler
         self._run_concurrently = run_concurrently
         self._fault, self._target = fault, target
@@ -198,7 +199,7 @@ class Injector:
         await asyncio.sleep(_FAILURE_DELAY_S)
 
     def _destroy_object(self, path):
-        database = self._fleet.cluster.object_service.database
+        self.destroyed_path, database = path, self._fleet.cluster.object_service.database
         if self._fault is Fault.MISSING_OBJECT:
             database.delete_object(path)
         elif stored := database.objects.get(path):

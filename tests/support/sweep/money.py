@@ -233,7 +233,10 @@ class PayAvailability(Operation):
         seconds = [each.get("available_ticks", 0) / TICKS_PER_S for each in rows]
         assert len(seconds) == 2, f"the ledger has {len(seconds)} of 2 GPUs"
         # The last write is up to an interval ago, and the first sample follows the start.
-        assert all(-WRITE_INTERVAL_S - 10 < each - elapsed_s < 10 for each in seconds), (
+        # A router's exit loses its unwritten samples, as docs/billing.md says.
+        has_exited = self.fault and self.fault.name.startswith("EXIT")
+        max_lag_s = WRITE_INTERVAL_S * (2 if has_exited else 1) + 10
+        assert all(-max_lag_s < each - elapsed_s < 10 and each for each in seconds), (
             f"{seconds} s are paid after {elapsed_s:.0f} s"
         )
 

@@ -16,6 +16,7 @@ from tests.support.sweep.fleet import Fleet
 
 MIN_LATE_DELAY_S = float(os.environ.get("SWEEP_LATE_DELAY_S", 0))
 """4000 makes each late write outlast every timer, and takes minutes for each."""
+_TIMEOUT_S = 1500.0
 
 
 class Operation:
@@ -39,6 +40,8 @@ class Operation:
     """Later calls with one label are polls, or further rounds of a loop."""
     last_write: CallId | None = None
     """For a call without a key, the write before its reply. See `may_repeat`."""
+    destroyed_path = ""
+    """The object that the fault has damaged or removed."""
     may_repeat = False
     """Whether the router dies just after `last_write`, so that a retry looks like a new call."""
 
@@ -93,7 +96,7 @@ def run_operation(operation_type, fault=None, target=None) -> Injector:
                 await asyncio.sleep(max(0.0, remaining_s + operation.settle_s))
             if injector.concurrent_task:
                 await injector.concurrent_task
-        fleet.retries_calls = True
+        fleet.retries_calls, operation.destroyed_path = True, injector.destroyed_path
         await operation.check_result()
         await operation.delete_data()
         for apply_write in injector.late_writes:
@@ -103,7 +106,7 @@ def run_operation(operation_type, fault=None, target=None) -> Injector:
             await operation.check_late_write()
 
     with operation.patches:
-        fleet.run(run_steps)
+        fleet.run(lambda: asyncio.wait_for(run_steps(), _TIMEOUT_S + 2 * MIN_LATE_DELAY_S))
     return injector
 
 
@@ -126,7 +129,7 @@ def sweep_operation(operation_type, fault: Fault, stride: int = 1) -> list[str]:
     for target in targets[fault.value % stride :: stride]:
         try:
             run_operation(operation_type, fault, target)
-        except (AssertionError, SimulationError) as error:
+        except (AssertionError, SimulationError, TimeoutError) as error:
             frame = traceback.extract_tb(error.__traceback__)[-1]
             violations.append(f"{target}: {frame.name}, line {frame.lineno}: {error}")
     return violations

@@ -18,6 +18,7 @@ A check is created before what it refers to, so no crash leaves an object that i
 
 import asyncio
 import contextlib
+import functools
 import itertools
 import math
 from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable, Iterable
@@ -26,6 +27,7 @@ from typing import NamedTuple, TypeVar
 from msgspec.structs import replace
 
 from hearthline.archive.concurrency import map_concurrently
+from hearthline.archive.encoding import report_damage
 from hearthline.journal.archive_position import read_journal_view
 from hearthline.journal.state import JournalState
 from hearthline.objects.interface import MAX_LIST_COUNT, ObjectInfo, ObjectStore
@@ -49,6 +51,7 @@ from hearthline.store.values import decode_value, encode_value
 _CONCURRENT_PART_COUNT = 4
 _A = TypeVar("_A")
 _T = TypeVar("_T")
+_encode_object = functools.partial(encode_value, needs_checksum=True)
 
 
 class MissingPartError(Exception):
@@ -143,9 +146,9 @@ class BatchStore:
         data_key = ids.parse_data_key(file.key)
         await self.create_check(tenant, data_key, file.expires_archive_s)
         key_path = await self._locate("keys", tenant, data_key)
-        await self._objects.create_object(key_path, encode_value(file.key))
+        await self._objects.create_object(key_path, _encode_object(file.key))
         path = await self._locate("files", tenant, file.key)
-        await self._objects.create_object(path, encode_value(file))
+        await self._objects.create_object(path, _encode_object(file))
 
     async def find_file_key(self, tenant: str, data_key: str) -> str | None:
         """Return the key of the data's file, if it has a record. Release 0.9.0 has stored none."""
@@ -164,6 +167,8 @@ class BatchStore:
         paths = [await self._locate(directory, tenant, name) for directory, name in names]
         stored, *tombstones = await map_concurrently(self._objects.get_object, paths)
         file = decode_value(stored.data, FileRecord) if stored and not any(tombstones) else None
+        if file and (file.key, file.parts.size_bytes) != (key, ids.parse_size_bytes(key)):
+            raise report_damage(paths[0], "a wrong key or size")  # Release 0.9.0 has no checksum.
         return file if file and file.expires_archive_s > await self.read_time_s() else None
 
     async def create_tombstone(self, tenant: str, key: str) -> None:
@@ -177,7 +182,7 @@ class BatchStore:
             with contextlib.suppress(DamagedDataError):
                 return decode_value(stored.data, float)
         time_s = float(await self.read_time_s())
-        await self._objects.write_object(path, encode_value(time_s), stored and stored.version)
+        await self._objects.write_object(path, _encode_object(time_s), stored and stored.version)
         return time_s
 
     async def create_reservation(self, tenant: str, key: str) -> None:
@@ -213,7 +218,7 @@ class BatchStore:
                 ending = Ending(Status.FAILED, wall_time, await self.read_time_s())
                 state = BatchState(replace(batch, errors=(INPUT_DELETED,)), ending=ending)
         path = await self._locate("states", tenant, batch.key)
-        await self._objects.create_object(path, encode_value(state))
+        await self._objects.create_object(path, _encode_object(state))
 
     async def read_state(self, tenant: str, key: str) -> BatchState | None:
         return await self._read_value(BatchState, "states", tenant, key)
@@ -240,7 +245,7 @@ class BatchStore:
             else:
                 if (state := update(previous)) == previous:
                     return state
-            if await self._objects.replace_object(path, encode_value(state), stored.version):
+            if await self._objects.replace_object(path, _encode_object(state), stored.version):
                 return state
         return None
 
@@ -252,7 +257,7 @@ class BatchStore:
 
     async def create_queue_entry(self, queued: QueuedBatch, entry: QueueEntry) -> None:
         path = await self._locate(*_get_queue_segments(queued))
-        await self._objects.create_object(path, encode_value(entry))
+        await self._objects.create_object(path, _encode_object(entry))
 
     async def read_queue_entry(self, queued: QueuedBatch) -> QueueEntry | None:
         return await self._read_value(QueueEntry, *_get_queue_segments(queued))
@@ -294,7 +299,7 @@ class BatchStore:
         """Return the first batch that has claimed the key."""
         await self.create_check(tenant, key_hash, batch.expires_archive_s)
         path = await self._locate("claims", tenant, key_hash)
-        await self._objects.create_object(path, encode_value(batch))
+        await self._objects.create_object(path, _encode_object(batch))
         return await self.read_claim(tenant, key_hash) or batch
 
     async def read_claim(self, tenant: str, key_hash: str) -> Batch | None:
