@@ -126,7 +126,7 @@ def sweep_operation(operation_type, fault: Fault, stride: int = 1) -> list[str]:
     targets = [each for each in list_calls(operation_type) if fault.applies_to(each.label)]
     stride *= operation_type.stride_factor if stride > 1 else 1
     violations = []
-    for target in targets[fault.value % stride :: stride]:
+    for target in targets[fault.value % min(stride, len(targets) or 1) :: stride]:
         try:
             run_operation(operation_type, fault, target)
         except (AssertionError, SimulationError, TimeoutError) as error:
