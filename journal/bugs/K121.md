@@ -2,11 +2,7 @@
 
 **Rank:** 2
 
-**Issue:** A dead router's generations restart if a slow journal or large prompts delay their adoption by 10 s
-
-**Workaround:** Resume after `attempt_abandoned`
-
-**Status:** partly fixed. Requests restart if their prompts cannot be read within 10 s.
+**Status:** fixed
 
 **Found by:** an independent model-run test
 
@@ -16,12 +12,8 @@
 
 **Fix:** The record of a prompt above 32 KiB states its size. Claims read at most 4 MiB at a time for started requests, and as much for queued ones,
 and large prompts use the bulk queue.
+That left the claim behind the read: at 3 MB/s, 37 of 48 simulated requests with 1 MB each restarted. The adopter now [claims the record first](../claim-before-prompt.md), and holds the attempt at its home until it has the prompt.
 
-**Test:** `tests/simulator/test_adoption.py::test_adoption_reads_few_large_prompts_at_a_time`
+**Test:** `test_adoption_reads_few_large_prompts_at_a_time` and `test_attempts_with_large_prompts_survive_their_router` in `tests/simulator/test_adoption.py`
 
-**Expected failure:** `tests/simulator/test_adoption.py::test_attempts_with_large_prompts_survive_their_router`. If a simulated journal reads prompts at 3 MB/s, 37 of 48 requests with 1 MB each restart, and none of 12.
-
-**Cost:** About 20 bytes in such a record. A router of release 0.7.0 omits the field, so its requests count as small. An adopter that cannot read all
-running prompts within the node's 10 s still restarts the rest.
-
-**Failed attempts:** None.
+**Cost:** About 20 bytes in such a record. If a prompt takes over 0.2 s to read, its home replays the output twice.

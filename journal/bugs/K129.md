@@ -28,3 +28,4 @@ a silent router of another metro, without which nothing is known about the reque
 **Cost:** While an owner is silent, each Responses poll reads the prompt from the journal. A search, and the lookup of a key before a refusal, have 50 ms less. The fix caused [K331](K331.md).
 
 **Failed attempts:** The simulator's timers are exact, so its 429 came after exactly 800 ms and passed the checker.
+A prototype ended a fetch from another metro 0.45 s after its `wait`, which passed the expected failure. But with one of two routers silent, four of eight simulated fetches then got 503, which otherwise succeed within 1.6 s. It was not kept.

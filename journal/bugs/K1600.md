@@ -1,17 +1,15 @@
 # K1600: a metro that was down lacks the copies of that time's claims
 
-**Status:** open
+**Status:** fixed
 
 **Rank:** 2
-
-**Issue:** In a fleet of two metros, a key can run again if one metro was down at its first call, and the other is declared lost within a day
-
-**Workaround:** Add an entry as a third metro
 
 **Found by:** reading, with [K1204](K1204.md)
 
 **Cause:** With two metros one decides each key, and the copy for the other is sent once. A metro's archived claims are readable only with its own credential.
 
-**Test:** `tests/simulator/test_key_voters.py`
+**Test:** `test_standby_metro_knows_the_keys_from_its_own_outage` and the two tests of copies in `tests/simulator/test_key_voters.py`
 
-**Failed attempts:** None.
+**Fix:** In a fleet of two metros, a background job follows the archive's log, which names each request that has won a key. It sends those claims again, with their ages, and stores its position in the journal. A claim that the other metro has not received before a loss is [K640](K640.md).
+
+**Cost:** The other metro reads each key once more, and the job reads each entry of the log. It is overdue while the other metro is down, or still runs release 0.9.0.

@@ -1,15 +1,15 @@
-# K1606: some duplicate generations in the testbed are untraced
+# K1606: duplicate generations in the testbed were untraced
 
-**Status:** open
+**Status:** no bug of its own: it is [K1607](K1607.md)
 
 **Rank:** 2
 
-**Issue:** In a few overloaded runs a call had two overlapping generations, which may exceed the exception of P2
-
 **Found by:** an independent model-run test of release 0.9.0
 
-**Cause:** Unknown. One call of `scenarios/peak/site-loss.toml` (seed 4422) had two for 5.8 s, and a run on saturated cores had six (seed 9204). The testbed's checker cannot tell the allowed kind ([K1607](K1607.md)) from others. [K1105](K1105.md) removed one cause, but those runs were not repeated.
+**Cause:** One call of `scenarios/peak/site-loss.toml` (seed 4422) had two for 5.8 s, and a run on saturated cores had six (seed 9204). Their histories no longer exist, and the checker could not tell the kind that P2 allows from others.
+The first matches a sequence that the simulator reproduces. A router grants a keyed call early and loses its site before the commit. The entry sends the call to another router, which generates again, while the first home waits for an adopter. That overlapped for 10.3 s, and now does for 2.3 s.
+The black-box check showed two more sequences, [K2190](K2190.md) and [K2191](K2191.md).
 
-**Test:** None. It has been seen only in long runs on saturated cores.
+**Test:** `tests/simulator/test_overlap.py::test_keyed_call_that_is_sent_again_overlaps_its_lost_grant_only_briefly`
 
-**Failed attempts:** None.
+**Fix:** The checker now has P2's exact rule. With it, that scenario and seed had no duplicate generation in a real run at an eighth of its size, or in a simulated one at full size. The real run at full size was not repeated.

@@ -1,10 +1,10 @@
 # K2002: Keys that arrive while a new fleet's metros join overload the first metros
 
-**Issue:** If keyed calls begin before a large new fleet has settled, its first metros vote on most keys for 26 hours, and refuse many
+**Issue:** If keyed calls begin while only a few metros of a large fleet have started, those vote on most keys for 26 hours
 
 **Workaround:** Send keyed traffic only once `forwarding show` lists every metro as `settled`
 
-**Status:** open
+**Status:** partly fixed
 
 **Rank:** 2
 
@@ -13,9 +13,20 @@
 **Symptom:** A slow object store ([K2001](K2001.md)) delayed the last metros until the load had begun. 28 sets of voters stayed in force. At one entry machine, up to 73% of the keyed calls in 5 s then got 429 or 503, against about 1% of the others.
 With a faster store, the same fleet had one set about 55 s after its start.
 
-**Cause:** Each metro's first journal adds a set, and a key must win in every set until all metros have settled a later one. Four metros had not done so when the first keys came. The first set had six metros, which so voted on every key.
-This is what remains of [K980](K980.md). That the votes overloaded those six is inferred from the sets, and was not measured.
+**Cause:** Each metro's first journal adds a set, and a key must win in every set until all metros have settled a later one. A metro computed its settlement only in a later pass. One that joined under load had claims by then, and so kept every set in force, also those from before the first key.
+That the votes overloaded the first six metros is inferred from the sets, and was not measured.
 
-**Test:** None. The overload needs the rate of a whole fleet.
+**Test:** `tests/simulator/test_joining_metros.py`, with the expected failure
 
-**Failed attempts:** None. A new fleet could wait for all listed metros before it adds its first set.
+**Failed attempts:** No first set until every listed metro has a journal. Each metro then decides alone meanwhile, so a key can run in two, and afterwards all must vote: 14 to 15 voters for each key.
+
+**Fix:** A metro settles its first version before it can take a claim, and each later one directly after the change. In a simulated fleet of 16 metros, keys began once 13 had joined, on three seeds:
+
+| Object store | The busiest metro's share of the keys, before | After | Voters for each key, before | After |
+|---|---|---|---|---|
+| 20 to 150 ms | 31 to 100% | 28% | 4.3 to 7.7 | 4.1 |
+| 100 to 600 ms | 100% | 39% | 7.7 | 5.0 |
+
+With one set, the share is 19%. The fleet of 253 machines has not run again.
+
+**Why it remains:** The earliest keys are stored only at the metros that existed. Until they expire, a new key must be checked against those, as after any growth of a fleet.

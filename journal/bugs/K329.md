@@ -4,7 +4,7 @@
 
 **Rank:** 2
 
-**Issue:** If a home is silent for 5 s after a router's crash, a cancel loses text that the user has seen, and a reference to it gets 404
+**Issue:** If a home is lost or silent for over 8 s after a router's crash, a cancel loses text that the user has seen, and a reference to it gets 404
 
 **Found by:** an independent model-run test
 
@@ -14,10 +14,13 @@
 
 **Fix:** For a stored response, a cancel and a reference wait until the replay has ended, which its one message with a token count shows. That also
 replaces the limit of 1 s, which cut a long replay short and added later text to a short one.
+The wait then ended after 5 s, although a silent home keeps its output for 10 s. It now lasts while a replay can come, and ends when the home has answered a later probe.
+Of 12 simulated seeds, all keep the text through a silence of 8 s, and six through 9 s. Before, three did through 6 s.
 
-**Test:** `tests/simulator/test_references.py::test_call_that_meets_an_adoption_waits_for_the_replay`, and the expected failure in `tests/simulator/test_references.py`
+**Test:** `test_call_that_meets_an_adoption_waits_for_the_replay` and `test_cancel_keeps_the_text_of_a_home_that_is_silent_for_8_s` in `tests/simulator/test_references.py`, and the expected failure beside them
 
-**Cost:** Such a call waits for the replay, and up to 5 s if the attempt has no output yet or its home is silent. If no replay arrives by then, the text
-is still lost, as part of [K16](K16.md).
+**Cost:** Such a call waits for a silent home for up to 12 s. For an attempt without output it waits about 1 s instead of 5 s.
 
-**Failed attempts:** None.
+**Workaround:** Send the text itself in the next turn
+
+**Why it remains:** After both failures only the client has the text. Keeping it would need a commit before each streamed token ([K16](K16.md)).

@@ -20,4 +20,7 @@
 
 **Cost:** One ping to each home for each late heartbeat. While homes miss a router and commits take over 4.8 s, a lease still expires between two heartbeats, so long generations restart until one of the faults ends.
 
-**Failed attempts:** None.
+**Failed attempts:** A router whose heartbeat was late also read its session each second, and counted the lease from each read. With concurrent calls, the simulated attempt then survived commits of 7 s.
+But the real stores send one urgent batch at a time, and other calls time out after 1 s when the journal slows. With that order the reads delayed the heartbeats: at commits of 3 s and 4.5 s, the request started nine times instead of once. It was not kept.
+
+**Why it remains:** As in [K118](K118.md), only an answer of the journal shows that the router which the home misses has not moved the request. Some latency defeats any lease.

@@ -2,11 +2,7 @@
 
 **Rank:** 2
 
-**Issue:** A polled flex request is cancelled if the polled router cannot reach its owner and has no memory left
-
-**Workaround:** Send an `Idempotency-Key`
-
-**Status:** partly fixed. A router without memory for flex work cannot keep the request. That is an expected failure in `tests/simulator/test_isolated_owner.py::test_polls_through_a_full_router_keep_a_queued_flex_request`.
+**Status:** fixed
 
 **Found by:** an independent model-run test
 
@@ -14,10 +10,8 @@
 
 **Cause:** The fix of [K331](K331.md) started no background query for a record without a node.
 
-**Fix:** It starts one while the router has memory to adopt flex work.
+**Fix:** It starts one while the router has memory to adopt flex work. Without that memory, it reads the request's mode, and takes over only one that its owner would cancel.
 
-**Test:** `tests/simulator/test_isolated_owner.py::test_short_fetches_keep_a_queued_flex_request_whose_owner_they_cannot_reach`
+**Test:** `test_short_fetches_keep_a_queued_flex_request_whose_owner_they_cannot_reach` and `test_polls_through_a_full_router_keep_a_queued_flex_request` in `tests/simulator/test_isolated_owner.py`
 
-**Cost:** In such a partition, fetched requests of a background batch change routers too. A router without that memory still cannot keep the request.
-
-**Failed attempts:** None.
+**Cost:** In such a partition, fetched requests of a background batch change routers too. A full router exceeds its memory for flex work by the foreground requests that it takes over.

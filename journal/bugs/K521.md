@@ -23,3 +23,5 @@
 **Cost:** None.
 
 **Failed attempts:** By reasoning only: letting every open stream without output continue could splice two attempts for a client that reconnects without `attempt` and skips what it has.
+
+**Why it remains:** With the router and the home both lost, the journal is the same whether or not a token was relayed. Telling the two apart needs a commit before every first token. Assuming that none was relayed spliced two attempts ([K1200](K1200.md)).

@@ -16,5 +16,6 @@
 
 **Why no fix exists:** Nothing that survives knows of the key, so its repeat equals a first call. Writing each claim to the object store before the acknowledgement would make every keyed
 request depend on that store. The first request's usage is lost with it, so the key is still billed once.
+In the expected failure the store is down at the first call, so only a refusal of every keyed request during its outages would pass. That would trade a rare second run for a certain outage.
 
 **Test:** `tests/simulator/test_keys.py` covers the cases in which a copy survives, and `tests/simulator/test_recovery_limits.py` has the expected failure.

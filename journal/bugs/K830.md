@@ -1,14 +1,12 @@
-# K830: A key stays undecided if two of its requests were adopted and its votes are unreliable
+# K830: A key stayed undecided if two of its requests were adopted and its votes were unreliable
 
 **Rank:** 2
 
-**Issue:** After router failures in two metros and a journal's recovery or a change of voters, an `Idempotency-Key` can get 503 until it expires
+**Issue:** After router failures in two metros and a journal's recovery or a change of voters, a repeat of an `Idempotency-Key` can get 410 `request_lost` although its request has completed
 
-**Workaround:** Use a new key
+**Workaround:** Fetch the request by its ID, or use a new key
 
-**Details:** An `Idempotency-Key` gets 503 until it expires if two of its requests in different metros both lost their routers, no client followed either, and a voter's journal was recovered or the voters changed.
-
-**Status:** open
+**Status:** partly fixed
 
 **Found by:** the model of the votes
 
@@ -16,7 +14,9 @@
 
 **Cause:** Neither outcome records whether its request won, and the votes do not show it.
 
-**Why no fix exists:** After a recovery, the two histories in which one or the other was acknowledged leave the same data. Choosing either could give one key two IDs.
+**Why it remains:** After a recovery, the two histories in which one or the other was acknowledged leave the same data. Choosing either could give one key two IDs.
 Recording each win before the acknowledgement would add a commit to every keyed request, and that record could be lost too.
 
-**Test:** `tests/models/test_vote_claims_model.py` shows that every other state is resolved. It does not model a change of voters. No expected failure has been written: it needs two router failures and a recovery, each at one step of a vote.
+**Test:** `tests/simulator/test_key_voters.py::test_key_whose_winner_is_unknown_gets_a_final_error`, and the expected failure beside it. `tests/models/test_vote_claims_model.py` shows that every other state is resolved. It does not model a change of voters.
+
+**Fix:** An adopter now repeats the election ([K2190](K2190.md)), so this also needs both of those elections to fail. Once every metro has voted for such a request, a repeat gets a final error instead of 503 until the key expires.

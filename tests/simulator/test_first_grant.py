@@ -23,6 +23,7 @@ from hearthline.store import keys
 from hearthline.testbed.scenario import Journal, Metro
 from hearthline.testbed.simulator.scheduler import Process
 from tests.support import simulator
+from tests.support.expected_failures import check_setup, expect_failure
 from tests.support.simulator import (
     METRO,
     create_cluster,
@@ -235,6 +236,14 @@ def test_early_grant_is_stopped_without_a_commit_and_the_key_stays_usable(monkey
     assert repeat.calls[0].result == "completed"
     first_run = min(run.history.engine_runs, key=lambda each: each.started_at)
     assert first_run.intervals[-1][1] < first.calls[0].started_at + 2.3
+
+
+@expect_failure("K2202: the request runs for its repeat, in case the commit succeeds")
+def test_early_grant_stops_with_its_refusal(monkeypatch):
+    delay_creations(monkeypatch, 2.5)
+    run, (record,) = run_submissions(create_cluster(), "key", 0, output_tokens=400)
+    check_setup(record.calls[0].error_code == "journal_unavailable", "a refusal")
+    assert run.history.engine_runs[0].intervals[-1][1] < record.calls[0].ended_at + 0.1
 
 
 @pytest.mark.parametrize("is_retry", [False, True])

@@ -326,8 +326,8 @@ def test_adopter_completes_an_acknowledged_request_although_voters_are_down(down
     fleet.run(run_steps)
 
 
-def test_key_whose_winner_is_unknown_gets_a_final_error(monkeypatch):
-    """K830. Two adopters get no vote, and the third voter has lost its journal."""
+def repeat_undecidable_key(monkeypatch):
+    """Return a repeat's result. Two adopters get no vote, and the third voter was restored."""
     fleet = Fleet(3)
 
     async def run_steps():
@@ -339,10 +339,21 @@ def test_key_whose_winner_is_unknown_gets_a_final_error(monkeypatch):
                 router.start()
             await fleet.restore("west", backup)
             await asyncio.sleep(20)
-        assert fleet.count_completions() == 2
-        assert await fleet.submit(REQUESTS[:1]) == ["request_lost"]
+        check_setup(fleet.count_completions() == 2, "two completions")
+        results.extend(await fleet.submit(REQUESTS[:1]))
 
+    results = []
     fleet.run(run_steps)
+    return results[0]
+
+
+def test_key_whose_winner_is_unknown_gets_a_final_error(monkeypatch):
+    assert repeat_undecidable_key(monkeypatch) == "request_lost"
+
+
+@expect_failure("K830: nothing records which request was acknowledged")
+def test_repeat_attaches_although_two_requests_of_its_key_were_adopted(monkeypatch):
+    assert parse_metro(repeat_undecidable_key(monkeypatch))
 
 
 def test_metro_without_a_table_of_claims_starts_no_generation(monkeypatch):

@@ -22,6 +22,7 @@ from tests.support.simulation.forwarding import (
     ENTRY_ROUTER,
     create_fleet,
     create_requests,
+    set_weights,
     submit_once,
 )
 from tests.support.simulator import METRO, create_cluster, make_call, submit_request
@@ -192,6 +193,29 @@ def test_uncommitted_grant_stops_soon_after_its_router_has_failed(monkeypatch, k
         return list_busy_homes(cluster)
 
     assert not cluster.scheduler.run(fail_owner())
+
+
+def test_keyed_call_that_is_sent_again_overlaps_its_lost_grant_only_briefly(monkeypatch):
+    """K1606. The first router dies between its early grant and the commit."""
+    cluster, create_request = create_fleet(), RequestJournal.create_request
+
+    async def lose_first_router():
+        await cluster.wait_until_ready()
+        await set_weights(cluster, east=1, west=0)
+        await asyncio.sleep(8)
+        monkeypatch.setattr(RequestJournal, "create_request", lambda *_, **__: asyncio.sleep(60))
+        (request,) = create_requests(1, output_tokens=3000)
+        call = asyncio.create_task(submit_once(cluster, request, idempotency_key="key"))
+        while not list_busy_homes(cluster):
+            await asyncio.sleep(0.01)
+        monkeypatch.setattr(RequestJournal, "create_request", create_request)
+        (owner,) = (each for each in cluster.routers.values() if each.router.requests.by_id)
+        owner.kill()
+        overlap_s = await measure_overlap_s(cluster, 15)
+        assert (await call).calls[0].result == "completed"
+        return overlap_s
+
+    assert cluster.scheduler.run(lose_first_router()) < 3.2
 
 
 def test_attempts_never_overlap_if_a_home_is_cut_off():

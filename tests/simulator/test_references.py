@@ -11,6 +11,7 @@ from hearthline.router.requests.attempt import Attempt
 from hearthline.router.submitter import Submitter
 from hearthline.store import keys
 from hearthline.testbed.scenario import Links
+from tests.support.expected_failures import expect_failure
 from tests.support.simulation.bills import count_received_tokens
 from tests.support.simulation.references import ServiceReader, count_referenced_tokens
 from tests.support.simulator import METRO, create_cluster, make_call, submit_request
@@ -72,9 +73,9 @@ def test_call_that_meets_an_adoption_waits_for_the_replay(monkeypatch, seed, is_
     assert referenced_count >= received_count > 0
 
 
-def test_cancel_keeps_the_text_of_a_home_that_is_silent_for_9_s(monkeypatch):
+def check_cancel_beside_silent_home(monkeypatch, silence_s, seed=1):
     store_responses(monkeypatch)
-    cluster = create_cluster()
+    cluster = create_cluster(seed=seed)
     owner, other, _ = cluster.routers.values()
 
     def set_partition(is_partitioned):
@@ -84,7 +85,7 @@ def test_cancel_keeps_the_text_of_a_home_that_is_silent_for_9_s(monkeypatch):
     async def cancel_during_adoption():
         record = await stream_until_fault(cluster, owner, owner.kill)
         set_partition(True)
-        asyncio.get_running_loop().call_later(9, set_partition, False)
+        asyncio.get_running_loop().call_later(silence_s, set_partition, False)
         await make_call(cluster, record, "cancel", other.host.name)
         await asyncio.sleep(10)
         assert await count_referenced_tokens(cluster, other, record) >= count_received_tokens(
@@ -92,6 +93,17 @@ def test_cancel_keeps_the_text_of_a_home_that_is_silent_for_9_s(monkeypatch):
         )
 
     cluster.scheduler.run(cancel_during_adoption())
+
+
+def test_cancel_keeps_the_text_of_a_home_that_is_silent_for_8_s(monkeypatch):
+    check_cancel_beside_silent_home(monkeypatch, 8)
+
+
+@expect_failure("K329: only the silent home has the text", raises=RequestError)
+def test_cancel_keeps_the_text_of_a_home_that_is_silent_for_9_s(monkeypatch):
+    for seed in range(12):  # About half of them redial before the home stops the attempt.
+        with monkeypatch.context() as patch:
+            check_cancel_beside_silent_home(patch, 9, seed)
 
 
 def test_reference_to_text_whose_replay_broke_off_is_refused(monkeypatch):
