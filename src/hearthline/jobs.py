@@ -165,7 +165,10 @@ async def process_items(
                 is_outage = isinstance(error, OutageError)
                 outage_count += is_outage
                 try_counts[item] += 1
-                (waiting if is_outage and try_counts[item] < max_try_count else failed).append(item)
+                if is_outage and try_counts[item] < max_try_count:
+                    waiting.appendleft(item)  # Behind a backlog, it would wait for another pass.
+                else:
+                    failed.append(item)
                 status = current.status if current else None
                 is_new = not (status and item in status.unfinished_since)
                 should_log = is_new and not is_outage

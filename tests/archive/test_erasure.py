@@ -17,9 +17,10 @@ from hearthline.journal.queue import TEXT_RETENTION_S
 from hearthline.objects.interface import ObjectStoreUnavailableError
 from hearthline.store import keys
 from hearthline.store.interface import Transaction
+from hearthline.store.values import encode_value
 from hearthline.testbed.simulator.objects import MemoryObjectStore
 from tests.support.archive_metro import TOKEN_COUNT, Client, Metro
-from tests.support.erasure_load import measure_erasure
+from tests.support.erasure_load import measure_erasure, measure_file_erasure
 from tests.support.records import RETENTION, build_id
 
 
@@ -55,6 +56,12 @@ def test_erasure_keeps_up_with_300_deletes_a_second_although_replies_are_lost():
     delays_s = measure_erasure(rate=300, duration_s=90, loss_probability=0.02)
     assert len(delays_s) == 27_000
     assert max(delays_s) < 45
+
+
+@pytest.mark.parametrize(("is_expiry", "max_delay_s"), [(False, 70), (True, 20)])
+def test_erasure_of_many_files_precedes_the_cleaners_other_checks(is_expiry, max_delay_s):
+    """K2231."""
+    assert max(measure_file_erasure(3000, 0.02, is_expiry=is_expiry)) < max_delay_s
 
 
 @pytest.mark.parametrize("seed", range(20))
@@ -107,6 +114,31 @@ async def test_damaged_index_is_rebuilt_and_never_reads_as_an_expiry(name, is_mi
     assert await metro.read_result(kept_id) == "completed"
     assert not metro.has_text(deleted_id)
     assert not list_paths(metro, "index/denver/damaged")
+
+
+@pytest.mark.parametrize("seed", range(10))
+async def test_locations_are_recovered_from_a_segment_with_erased_and_damaged_records(
+    seed, monkeypatch
+):
+    """K2230."""
+    monkeypatch.undo()  # Large records are compressed.
+    rng, segments = random.Random(seed), Archive(objects := MemoryObjectStore(), "denver").segments
+    values = {
+        each: encode_value(
+            {"info": {"request_id": each}, "text": rng.randbytes(rng.choice([0, 900]))}
+        )
+        for each in map(build_id, range(12))
+    }
+    (segment,) = plan_segments([(key, len(value), 100) for key, value in values.items()], 7)
+    await segments.create_segment(segment, values)
+    locations = dict(segment.iterate_locations())
+    damaged, *erased = (locations.pop(each) for each in rng.sample(list(locations), 5))
+    stored = await objects.get_object(path := f"outcomes/denver/{segment.name}")
+    (data := bytearray(stored.data))[rng.randrange(damaged.offset, damaged.end_offset)] ^= 0xFF
+    await objects.replace_object(path, bytes(data), stored.version)
+    await segments.erase_records(segment.name, erased)
+    assert await segments.recover_locations({7}) == locations
+    assert await segments.recover_locations({8}) == {}
 
 
 async def test_minute_that_cannot_be_read_delays_no_other_erasure():

@@ -4,12 +4,12 @@ import asyncio
 import datetime
 from unittest.mock import Mock
 
+import pytest
 from msgspec.structs import replace
 
 from hearthline.protocol.link import Identity, Role
 from hearthline.protocol.pki.authority import Authority, generate_key, write_credentials
 from hearthline.replica import credentials, rules
-from tests.support.expected_failures import expect_failure
 from tests.support.replica_states import create_states, decide_action
 
 
@@ -29,9 +29,14 @@ async def test_expired_credential_is_replaced_without_a_restart(tmp_path, monkey
     context.load_cert_chain.assert_called_once()
 
 
-@expect_failure("K1396: each restarted replica advances the peer epoch for a retired authority")
-def test_first_replica_without_a_retired_authority_restarts_no_other():
+@pytest.mark.parametrize(("trusted", "should_advance"), [(("old", "new"), False), (("new",), True)])
+def test_epoch_advances_once_no_replica_trusts_a_retired_authority(trusted, should_advance):
+    """K1396."""
     own, *others = create_states()
     own = replace(own, authority_fingerprints=frozenset(("old", "new")))
-    view = {"check": rules.Check.VERIFIED, "authority_fingerprints": {"new"}}
-    assert decide_action(own, others, **view) != rules.AdvanceEpoch()
+    reports = {each.name: each.build_report(is_voter=True) for each in others}
+    reports[others[0].name] = replace(
+        reports[others[0].name], trusted_fingerprints=frozenset(trusted)
+    )
+    view = {"check": rules.Check.VERIFIED, "authority_fingerprints": {"new"}, "reports": reports}
+    assert (decide_action(own, others, **view) == rules.AdvanceEpoch()) == should_advance

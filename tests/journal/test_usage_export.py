@@ -40,7 +40,7 @@ from hearthline.runtime import Runtime
 from hearthline.store import keys
 from hearthline.store.interface import Transaction, select_prefix
 from hearthline.testbed.simulator.objects import MemoryObjectStore
-from tests.support.expected_failures import expect_failure
+from tests.support.expected_failures import expect_failure_if
 from tests.support.receipts import COMPLETION, FETCH_RECEIPT, send_receipt
 from tests.support.receipts import finish_request as finish_stream
 from tests.support.records import (
@@ -64,8 +64,8 @@ class Operator:
     def back_up_journal(self):
         back_up_sqlite(self._directory / "journal.db", self._directory / "backup")
 
-    async def restore_journal(self):
-        restore_sqlite(self._directory / "backup", self._directory / "journal.db", True)
+    async def restore_journal(self, **options):
+        restore_sqlite(self._directory / "backup", self._directory / "journal.db", True, **options)
         await self._store.transact(Transaction(puts=[(keys.SESSION + b"a", b"")]))
 
     async def recover_journal(self):
@@ -158,8 +158,10 @@ async def test_export_repeats_no_record_of_a_moved_file_after_a_restore(store, o
     assert operator.sum_tokens("**/*.jsonl") == {build_id(index): 1 for index in range(3)}
 
 
-@expect_failure("K20: only the lost store had the acknowledgement")
-async def test_export_repeats_no_record_after_the_loss_of_the_object_store(store, operator):
+@expect_failure_if("is_checkpoint_lost", "K20: only the lost store had the acknowledgement")
+async def test_export_repeats_no_record_after_the_loss_of_the_object_store(
+    store, operator, tmp_path, is_checkpoint_lost
+):
     await write_batches(store, [0])
     await operator.export_usage("a", "--keep")
     objects = get_objects(store)
@@ -168,8 +170,26 @@ async def test_export_repeats_no_record_after_the_loss_of_the_object_store(store
     await objects.delete_object("usage/denver")
     await objects.create_object("usage/denver", backup.data)
     await invalidate_cursors(objects, "restored")
+    await write_batches(store, [1])
+    if is_checkpoint_lost:
+        (tmp_path / "a.jsonl.checkpoint").unlink()
     await operator.export_usage("b")
-    assert operator.sum_tokens() == {build_id(0): 1}
+    assert operator.sum_tokens() == {build_id(0): 1, build_id(1): 1}
+
+
+async def test_acknowledgement_from_before_a_restore_skips_no_later_record(
+    store, operator, tmp_path
+):
+    """The lost log had more entries than the restored one, which reuses their numbers."""
+    await write_batches(store, [0])
+    await operator.export_usage("a")
+    checkpoint = json.loads((path := tmp_path / "a.jsonl.checkpoint").read_text())
+    checkpoint["acknowledgements"]["denver"][1] += 2
+    path.write_text(json.dumps(checkpoint))
+    await invalidate_cursors(get_objects(store), "restored")
+    await write_batches(store, [1, 2, 3])
+    await operator.export_usage("b")
+    assert operator.sum_tokens() == {build_id(index): 1 for index in range(4)}
 
 
 async def test_damaged_entry_is_reported_and_skipped(store, operator):
@@ -280,13 +300,14 @@ async def test_backup_of_another_metro_is_neither_served_nor_exported(store, ope
     assert not operator.sum_tokens()
 
 
-@expect_failure("K233: only the routers compare the metro", raises=pytest.fail.Exception)
 async def test_restore_refuses_the_backup_of_another_metro(store, operator):
+    """K233."""
     await register_generation(store, select_prefix(keys.SESSION, 10), 0, "boulder")
     operator.back_up_journal()
     await store.transact(Transaction(puts=[encode_generation(1, metro="denver")]))
-    with pytest.raises(ConfigError):
+    with pytest.raises(ConfigError, match="pass --metro boulder"):
         await operator.restore_journal()
+    await operator.restore_journal(metro="boulder")
 
 
 async def test_renamed_metro_restores_its_later_backups(store, operator):

@@ -18,6 +18,7 @@ from hearthline.config import ConfigError, load_config
 from hearthline.deployment import installer
 from hearthline.deployment.bundle import build_systemd_files
 from hearthline.deployment.fleet_file import FleetFile
+from hearthline.deployment.installer import DEFERRAL_MESSAGE
 from hearthline.protocol.pki.authority import Authority, read_certificate
 from hearthline.router.config import RouterConfig, StandbyPeer
 from tests.support.generated_fleet import write_api_certificate
@@ -163,6 +164,18 @@ def test_mutated_file_loads_or_is_refused(tmp_path):
 def test_promtool_accepts_the_configuration(example_directory):
     path = example_directory / "generated/prometheus/prometheus.yml"
     assert b"rules found" in subprocess.check_output(["promtool", "check", "config", path])
+
+
+def test_push_repeats_a_replica_that_waits_for_a_new_one(directory, tmp_path):
+    """K1397. `j1` defers its restart until `j3` has been installed."""
+    script = (
+        f"cd {tmp_path} && touch $0 && [ $0 != j1.denver.internal -o -e j3.denver.internal ] "
+        f'|| {{ echo "{DEFERRAL_MESSAGE}" >&2; exit 1; }}'
+    )
+    regenerate_files(directory, "[admin", f"ssh_command = ['sh', '-c', '{script}']\n[admin")
+    push = "deploy", "push", "--restart", directory / "fleet.toml"
+    assert DEFERRAL_MESSAGE in invoke_command(*push, "denver/j1", exit_code=1).stderr
+    assert invoke_command(*push, "denver").stdout.endswith("denver/j1: installed\n")
 
 
 @needs_systemd

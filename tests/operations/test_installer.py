@@ -14,7 +14,6 @@ from hearthline.replica.config import SupervisorConfig
 from hearthline.replica.credentials import read_alternative_names
 from hearthline.router.config import RouterConfig
 from hearthline.testbed.simulator.objects import MemoryObjectStore
-from tests.support.expected_failures import expect_failure
 from tests.support.generated_fleet import write_api_certificate
 from tests.support.operations import invoke_command
 from tests.support.operator_commands import EXAMPLE_PATH, regenerate_files
@@ -38,7 +37,9 @@ class MachineModel:
         monkeypatch.setattr(installer, "_has_succeeded", self._has_succeeded)
         monkeypatch.setattr(installer, "_is_router_ready", lambda address: True)
         monkeypatch.setattr(installer, "S3ObjectStore", lambda config: self.objects)
+        monkeypatch.setattr(installer, "_is_listening", lambda address: True)
         monkeypatch.setattr(installer, "_READY_TIMEOUT_S", -1)
+        monkeypatch.setattr(installer, "_NEW_REPLICA_TIMEOUT_S", -1)
         self.install_bundle(should_restart=False)
 
     def install_bundle(self, should_restart):
@@ -215,12 +216,27 @@ def test_store_does_not_move_under_running_routers(directory, monkeypatch):
     assert not machine.unrouted_counts
 
 
-@expect_failure("K1397: a replacement joins only after one of the two voters has restarted")
 def test_replica_keeps_running_until_a_replacement_votes(directory, monkeypatch):
+    """K1397."""
     machine = MachineModel(directory, "denver/j1", monkeypatch)
     del machine.replica_addresses["j3"]
     regenerate_files(directory, '"j3"', '"j4"', "--revoke", "denver/j3")
-    units = []
-    monkeypatch.setattr(machine, "_load_config", lambda unit, is_restart: units.append(unit))
+    voters_at_restart = []
+
+    def load_unit(unit, is_restart):
+        if unit == bundle.JOURNAL_UNIT:
+            voters_at_restart.extend(machine.replica_addresses)
+
+    def join_replacement(_):
+        path = directory / "generated/machines/denver/j4/journal.toml"
+        machine.replica_addresses = read_replica_addresses(load_config(path, SupervisorConfig))
+
+    monkeypatch.setattr(machine, "_load_config", load_unit)
+    monkeypatch.setattr(installer, "_is_listening", lambda address: False)
+    with pytest.raises(ConfigError, match=f"{installer.DEFERRAL_MESSAGE}; push to j4"):
+        machine.install_bundle(should_restart=True)
+    monkeypatch.setattr(installer, "_is_listening", lambda address: True)
+    monkeypatch.setattr(installer, "_READY_TIMEOUT_S", 60)
+    monkeypatch.setattr(installer.time, "sleep", join_replacement)
     machine.install_bundle(should_restart=True)
-    assert bundle.JOURNAL_UNIT not in units
+    assert voters_at_restart == ["j1", "j2", "j4"]

@@ -5,7 +5,9 @@ from unittest import mock
 import msgspec
 import pytest
 
+from hearthline.cli import _admin, key
 from hearthline.cli.key import _list_old_metros
+from hearthline.registry.changes import AddKey
 from hearthline.router.admin.schema import MetroView, RouterView
 from hearthline.router.limits.leases import Report, Settlement
 from hearthline.router.limits.quotas import Quota, Unit
@@ -37,3 +39,14 @@ def test_rotation_detects_a_router_that_cannot_decode_its_change(
     metro.name = "north"
     metro.call_any_router.return_value = mock.Mock(MetroView, routers=[router])
     assert _list_old_metros([metro]) == names
+
+
+def test_rotation_for_one_metro_checks_the_routers_of_all(monkeypatch):
+    """K2140."""
+    old_metro = mock.Mock(call_any_router=mock.Mock(return_value=None))
+    old_metro.name = "north"
+    monkeypatch.setattr(_admin, "list_all_metros", lambda: [old_metro])
+    monkeypatch.setattr(key, "_read_keys", lambda *_: {"id": mock.Mock(created_at=1)})
+    monkeypatch.setattr(key, "_read_spend_limits", lambda *_: {"id": 100})
+    rotation = AddKey("tenant", 64 * "a", revokes_others=True)
+    assert key._keep_settings(mock.Mock(metros=[]), rotation) is rotation

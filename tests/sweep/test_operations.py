@@ -5,7 +5,7 @@ import os
 import pytest
 
 from tests.support.expected_failures import expect_failure
-from tests.support.sweep import archive, batches, conversations, money
+from tests.support.sweep import archive, batches, conversations, money, registry
 from tests.support.sweep.faults import Fault
 from tests.support.sweep.runner import list_faults, sweep_operation
 
@@ -48,6 +48,12 @@ OPERATIONS = [
     archive.ArchiveResponses,
     archive.EraseResponse,
     archive.ExpireResponses,
+    archive.RepairIndex,
+    archive.EraseUnstoredText,
+    registry.CreateAndDeleteKey,
+    registry.RevokeKeyInLog,
+    registry.RevokeKeyDuringOutage,
+    registry.WriteSnapshot,
 ]
 OPEN_BUGS: dict[type, tuple[Fault, str]] = {}
 """An operation in this table runs only with the fault that shows its bug, at every call."""

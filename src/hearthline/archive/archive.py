@@ -1,7 +1,6 @@
 """One metro's archive, and the lookup of a request in it."""
 
 import asyncio
-import contextlib
 import enum
 
 from hearthline.archive.closed_bills import ClosedBills
@@ -92,13 +91,19 @@ class Archive:
         start_number = await self.log.find_number(created_at - _MAX_CLOCK_SKEW_S)
         end_number = await self.log.find_end_number()
 
+        damaged_numbers: set[int] = set()
+
         async def add_rows(number: int) -> None:
-            with contextlib.suppress(DamagedObjectError):
+            try:
                 for segment in (await self.log.read_entry(number)).segments:
                     if any(truncate_id(each, MINUTE_MS) == minute for each in segment.sizes):
                         rows.update(segment.iterate_locations())
+            except DamagedObjectError:
+                damaged_numbers.add(number)
 
         # An outage can delay the archiving without a bound, but then the log has no entries either.
         last_number = await self.log.find_number(created_at + INDEX_MARGIN_S) + _MAX_BACKLOG_ENTRIES
         await map_concurrently(add_rows, range(start_number, min(end_number, last_number)))
+        if damaged_numbers:
+            rows = await self.segments.recover_locations(damaged_numbers) | rows
         return {each: rows[each] for each in group_by_time(rows).get(minute, ())}

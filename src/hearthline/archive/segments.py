@@ -5,14 +5,18 @@ checksum, so it is read with one ranged call. Its erasure replaces it with zeros
 and a trailer stands in for the zeros at a segment's end, which frees their space.
 """
 
+import asyncio
+import contextlib
 import re
 import zlib
-from collections.abc import AsyncIterator, Iterable, Iterator, Mapping, Sequence
+from collections.abc import AsyncIterator, Container, Iterable, Iterator, Mapping, Sequence
 
 import msgspec
+import zstandard
 
 from hearthline.archive.encoding import report_damage
 from hearthline.objects.interface import ObjectStore, ObjectStoreUnavailableError
+from hearthline.store.values import CorruptValueError, decode_value
 
 MAX_SEGMENT_BYTES = 4 << 20
 """The size limit of a segment with several records. An erasure rewrites the whole segment."""
@@ -25,6 +29,17 @@ _TRAILER = bytes(_CHECKSUM_BYTES) + b"the rest is zeros"
 _MAX_TIME_SKEW_S = 60.0
 """How far the archive time of the router that deletes expired segments can be ahead."""
 _NAME = re.compile(r"\d{12,}-(\d+)-\d+")
+_RECORD_START = re.compile(rb"(?P<frame>[\x81\x82]\x28\xb5\x2f\xfd)|[\x01\x02][\x80-\x8f\xde]")
+"""The version byte of `encode_value`, and the start of a zstd frame or of a msgpack map."""
+_MAX_UNCOMPRESSED_BYTES = 512
+
+
+class _RequestInfo(msgspec.Struct):
+    request_id: str
+
+
+class _Outcome(msgspec.Struct):
+    info: _RequestInfo
 
 
 class SegmentExpiredError(Exception):
@@ -162,10 +177,42 @@ class Segments:
                 if name.split("-")[1] == str(entry_number):
                     await self._objects.delete_object(f"{self._directory}/{name}")
 
+    async def recover_locations(self, entry_numbers: Container[int]) -> dict[str, Location]:
+        """Find the intact records of log entries that cannot be read. This lists every segment."""
+        locations: dict[str, Location] = {}
+        async for names in self._iterate_names():
+            for name in (each for each in names if int(each.split("-")[1]) in entry_numbers):
+                stored, offset = await self._objects.get_object(f"{self._directory}/{name}"), 0
+                while stored and (start := _RECORD_START.search(stored.data, offset)):
+                    offset = start.start() + 1
+                    if record := _parse_record(start):
+                        locations[record[0]] = location = Location(name, start.start(), record[1])
+                        offset = location.end_offset
+                    await asyncio.sleep(0)  # Lets streams proceed.
+        return locations
+
     async def _iterate_names(self) -> AsyncIterator[list[str]]:
         async for page in self._objects.iterate_pages(self._directory):
             names = (each.path.removeprefix(f"{self._directory}/") for each in page)
             yield [each for each in names if _NAME.fullmatch(each)]
+
+
+def _parse_record(start: re.Match[bytes]) -> tuple[str, int] | None:
+    """Return the request ID and the size of the record at `start`, if an intact one is there."""
+    data, sizes = start.string[start.start() :], range(2, _MAX_UNCOMPRESSED_BYTES + 1)
+    if start["frame"]:
+        decompressor = zstandard.ZstdDecompressor().decompressobj()
+        try:
+            decompressor.decompress(data[1:])
+        except zstandard.ZstdError:
+            return None
+        sizes = range(size_bytes := len(data) - len(decompressor.unused_data), size_bytes + 1)
+    for size_bytes in sizes:
+        with contextlib.suppress(CorruptValueError):
+            request_id = decode_value(value := data[:size_bytes], _Outcome).info.request_id
+            is_intact = data.startswith(_compute_checksum(request_id, value), size_bytes)
+            return (request_id, size_bytes) if is_intact else None
+    return None
 
 
 def _trim_zeros(data: bytes) -> bytes:

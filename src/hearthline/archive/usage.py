@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from hearthline.archive.archive import Archive
 from hearthline.archive.concurrency import MAX_CONCURRENT_CALLS, map_concurrently
 from hearthline.archive.encoding import DamagedObjectError, decode_object, encode_object
-from hearthline.archive.log import LogEntry
+from hearthline.archive.log import Log, LogEntry
 from hearthline.billing.usage import UsageRecord
 from hearthline.objects.interface import ObjectStore, ObjectStoreUnavailableError
 
@@ -38,6 +38,8 @@ class ExportState(msgspec.Struct, frozen=True):
     """The first entry that was not a batch of the migrated journal."""
     migrated_journal_id: str = ""
     """The ID of that journal, which is valid only with its own cursors."""
+    restored_end_numbers: dict[str, int] = {}
+    """For the ID of each log that a restore has continued: how many entries the two share."""
 
 
 class UsageBacklog(NamedTuple):
@@ -54,7 +56,8 @@ class UsageExport:
 
     async def open_reader(self, cursor: int | None, journal_id: str = "") -> "UsageReader":
         """Start at `cursor`, or with None at the oldest entry that is not acknowledged."""
-        state, _ = await self._read_state(journal_id, cursor)
+        state, _ = await self._read_state()
+        _check_journal_id(state, journal_id, cursor)
         number = state.acknowledged_number if cursor is None else _parse_cursor(cursor, state)
         if number < state.acknowledged_number:
             raise CursorDeletedError(
@@ -65,9 +68,16 @@ class UsageExport:
         return UsageReader(self._archive, number, state.journal_id)
 
     async def acknowledge_usage(self, cursor: int, journal_id: str = "") -> None:
-        """Record that the caller has stored the usage before `cursor`."""
-        state, version = await self._read_state(journal_id, cursor)
+        """Record that the caller has stored the usage before `cursor`.
+
+        An exporter repeats that after a restore of the store, with the ID from before.
+        """
+        state, version = await self._read_state()
         number = _parse_cursor(cursor, state)
+        if journal_id in state.restored_end_numbers:
+            number = min(number, state.restored_end_numbers[journal_id])
+        else:
+            _check_journal_id(state, journal_id, cursor)
         if number <= state.acknowledged_number:
             return
         await self._check_number(number, state)
@@ -83,22 +93,11 @@ class UsageExport:
         entry = await self._archive.log.read_entry(numbers[0])
         return UsageBacklog(max(1, end_number - numbers[0]), max(0.0, time_s - entry.time_s))
 
-    async def _read_state(self, journal_id: str, cursor: int | None) -> tuple[ExportState, str]:
+    async def _read_state(self) -> tuple[ExportState, str]:
         objects, path = self._archive.objects, self._path
         while not (stored := await objects.get_object(path)):
             await create_export_state(self._archive, self._new_state)
-        state = decode_object(path, stored.data, ExportState)
-        # That journal's cursor has no checksum before its first batch.
-        is_migrated = not state.migrated_end_number < (cursor or 0) < _CHECKSUM_CURSOR_OFFSET
-        if journal_id not in (
-            "",
-            state.journal_id,
-            state.migrated_journal_id if is_migrated else "",
-        ):
-            raise CursorMismatchError(
-                f"journal_id is {journal_id}, but this metro's usage log has {state.journal_id}"
-            )
-        return state, stored.version
+        return decode_object(path, stored.data, ExportState), stored.version
 
     async def _check_number(self, number: int, state: ExportState) -> None:
         if number > state.acknowledged_number and not await self._archive.log.list_numbers(
@@ -143,7 +142,11 @@ async def invalidate_cursors(objects: ObjectStore, new_journal_id: str) -> None:
     for info in await objects.list_objects(_DIRECTORY):
         if stored := await objects.get_object(info.path):
             state = decode_object(info.path, stored.data, ExportState)
-            data = encode_object(replace(state, journal_id=new_journal_id))
+            end_number = await Log(objects, info.path.rpartition("/")[2]).find_end_number()
+            numbers = state.restored_end_numbers | {state.journal_id: end_number}
+            data = encode_object(
+                replace(state, journal_id=new_journal_id, restored_end_numbers=numbers)
+            )
             await objects.replace_object(info.path, data, stored.version)
 
 
@@ -154,6 +157,15 @@ async def read_acknowledged_number(archive: Archive) -> int:
 
 def _get_state_path(archive: Archive) -> str:
     return f"{_DIRECTORY}/{archive.name}"
+
+
+def _check_journal_id(state: ExportState, journal_id: str, cursor: int | None) -> None:
+    # The migrated journal's cursor has no checksum before its first batch.
+    is_migrated = not state.migrated_end_number < (cursor or 0) < _CHECKSUM_CURSOR_OFFSET
+    if journal_id not in ("", state.journal_id, state.migrated_journal_id if is_migrated else ""):
+        raise CursorMismatchError(
+            f"journal_id is {journal_id}, but this metro's usage log has {state.journal_id}"
+        )
 
 
 def _parse_cursor(cursor: int, state: ExportState) -> int:

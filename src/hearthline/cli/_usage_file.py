@@ -38,6 +38,8 @@ class _Checkpoint(msgspec.Struct):
     """The checksum of the last bytes before `size_bytes`. Any change of the layout moves them."""
     is_finished: bool = False
     """Whether the last run that appended records has succeeded, so the file may be replaced."""
+    acknowledgements: dict[str, tuple[str, int]] = {}
+    """The journal ID and the cursor of each metro's last acknowledgement."""
 
 
 class UsageFile:
@@ -109,6 +111,21 @@ class UsageFile:
                 )
             )
         return len(rows)
+
+    def record_acknowledgement(self, metro: str, journal_id: str, cursor: int) -> None:
+        with self._lock:
+            merged = self._checkpoint.acknowledgements | {metro: (journal_id, cursor)}
+            self._save_checkpoint(replace(self._checkpoint, acknowledgements=merged))
+
+    def list_acknowledgements(self, metro: str) -> dict[str, int]:
+        """Return by journal ID the last acknowledged cursor of the exports to this directory."""
+        cursors: dict[str, int] = {}
+        for path in self._checkpoint_path.parent.glob("*.checkpoint"):
+            with contextlib.suppress(OSError, msgspec.DecodeError, KeyError):
+                checkpoint = msgspec.json.decode(path.read_bytes(), type=_Checkpoint)
+                journal_id, cursor = checkpoint.acknowledgements[metro]
+                cursors[journal_id] = max(cursor, cursors.get(journal_id, 0))
+        return cursors
 
     def finish_export(self) -> None:
         self._save_checkpoint(replace(self._checkpoint, is_finished=True))

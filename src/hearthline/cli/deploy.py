@@ -14,7 +14,7 @@ from hearthline.config import ConfigError, load_config
 from hearthline.deployment.bundle import UNITS_FILE, Bundle, read_bundle
 from hearthline.deployment.fleet_file import FleetFile
 from hearthline.deployment.generator import Generator
-from hearthline.deployment.installer import Installer
+from hearthline.deployment.installer import DEFERRAL_MESSAGE, Installer
 
 _INSTALL_COMMAND = ("/opt/hearthline/bin/hearthline", "deploy", "install", "-")
 
@@ -98,12 +98,16 @@ def push_files(fleet_path: Path, names: Sequence[str], restart: bool) -> None:
 
         A failure leaves the remaining machines as they are.
         """
-        for machine_id in machine_ids:
+        remaining_ids = list(machine_ids)
+        for index, machine_id in enumerate(remaining_ids):
             host = machines[machine_id][1].private_host
             arguments = [*fleet.ssh_command, host, *_INSTALL_COMMAND, *["--restart"] * restart]
             result = subprocess.run(arguments, input=bundles[machine_id], capture_output=True)
             if result.returncode:
                 cause = result.stderr.decode(errors="replace").strip()
+                if DEFERRAL_MESSAGE in cause and index < len(machine_ids):
+                    remaining_ids.append(machine_id)
+                    continue
                 raise _admin.AdminError(f"{machine_id}: {cause}")
             click.echo(f"{machine_id}: installed")
 

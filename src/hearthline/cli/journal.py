@@ -152,6 +152,7 @@ def back_up_journal(
 @_sqlite_option
 @_store_option
 @click.option("--accept-data-loss", is_flag=True, help="Required unless the journal is empty.")
+@click.option("--metro", default="", help="The backup's metro, if that has had another name.")
 @click.pass_obj
 def restore_journal(
     load: _ConfigLoader,
@@ -159,6 +160,7 @@ def restore_journal(
     sqlite_path: Path | None,
     store_path: Path | None,
     accept_data_loss: bool,
+    metro: str,
 ) -> None:
     """Replace the journal with the backup at BACKUP_PATH. Routers may keep running."""
     if store_path and not sqlite_path:
@@ -166,12 +168,17 @@ def restore_journal(
     try:
         if sqlite_path:
             is_store_restored = backups.restore_sqlite(
-                backup_path, sqlite_path, accept_data_loss, is_backup_entry_intact, store_path
+                backup_path,
+                sqlite_path,
+                accept_data_loss,
+                is_backup_entry_intact,
+                store_path,
+                metro,
             )
             click.echo(f"Restored {sqlite_path}")
         else:
             config = load()
-            is_store_restored = backups.restore_etcd(config, backup_path, accept_data_loss)
+            is_store_restored = backups.restore_etcd(config, backup_path, accept_data_loss, metro)
             _announce_new_journal(config)
     except OSError as error:
         raise ConfigError(f"cannot restore {backup_path}: {error}") from error

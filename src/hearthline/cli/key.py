@@ -143,7 +143,7 @@ def _keep_settings(fleet: FleetClient, rotation: AddKey) -> AddKey:
         kept_id = min(
             key_ids, key=lambda each: (limits.get(each, math.inf), -keys[each].created_at)
         )
-    if kept_id in changed_ids and (names := _list_old_metros(fleet.metros)):
+    if kept_id in changed_ids and (names := _list_old_metros(_admin.list_all_metros())):
         message = f"A router of {', '.join(names)} does not answer, or runs release 0.9.0."
         click.echo(message, err=True)
         kept_id = None

@@ -1,5 +1,6 @@
 """`hearthline usage`."""
 
+import contextlib
 import csv
 import datetime
 import itertools
@@ -71,23 +72,31 @@ def _export_metro(metro: MetroClient, usage_file: UsageFile, *, should_acknowled
         record_count += usage_file.append_page(page)
         is_due = not page.has_more or page_number % _PAGES_PER_ACKNOWLEDGEMENT == 0
         if should_acknowledge and is_due:
-            acknowledgement = Acknowledgement(page.next_cursor)
-            path = f"/usage/acknowledge?journal_id={page.journal_id}"
-            metro.call_any_router(path, type(None), acknowledgement)
+            usage_file.record_acknowledgement(metro.name, page.journal_id, page.next_cursor)
+            _acknowledge_usage(metro, page.journal_id, page.next_cursor)
         if not page.has_more:
             break
     return record_count
 
 
+def _acknowledge_usage(metro: MetroClient, journal_id: str, cursor: int) -> None:
+    path = f"/usage/acknowledge?journal_id={journal_id}"
+    metro.call_any_router(path, type(None), Acknowledgement(cursor))
+
+
 def _fetch_page(metro: MetroClient, usage_file: UsageFile) -> UsagePage:
     path, cursor = f"/usage?limit={MAX_USAGE_PAGE_RECORDS}", usage_file.get_cursor(metro.name)
-    journal_id = usage_file.get_journal_id(metro.name)
-    query = "" if cursor is None else f"&cursor={cursor}&journal_id={journal_id}"
-    try:
-        return metro.call_any_router(path + query, UsagePage)
-    except ConflictError:
-        usage_file.add_warning(f"{metro.name}: {_RESET_WARNING}")
-    usage_file.reset_cursor(metro.name)
+    if cursor is not None:
+        query = f"&cursor={cursor}&journal_id={usage_file.get_journal_id(metro.name)}"
+        try:
+            return metro.call_any_router(path + query, UsagePage)
+        except ConflictError:
+            usage_file.add_warning(f"{metro.name}: {_RESET_WARNING}")
+        usage_file.reset_cursor(metro.name)
+    # A restored object store lacks the acknowledgements since its backup.
+    for journal_id, cursor in usage_file.list_acknowledgements(metro.name).items():
+        with contextlib.suppress(ConflictError):
+            _acknowledge_usage(metro, journal_id, cursor)
     return metro.call_any_router(path, UsagePage)
 
 

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import http.client
 import os
+import socket
 import subprocess
 import sys
 import time
@@ -31,9 +32,13 @@ from hearthline.replica.config import SupervisorConfig
 from hearthline.replica.disk import ReplicaDisk
 from hearthline.router.config import RouterConfig
 
+DEFERRAL_MESSAGE = "was not restarted, because the new replica has not started"
+"""`deploy push` repeats an installation that fails with this, after those of the other machines."""
+
 _READY_TIMEOUT_S = 300.0
 _SCAN_TIMEOUT_S_PER_GB = 300.0
 """Added for a replica, whose start scans its own database and possibly the others'."""
+_NEW_REPLICA_TIMEOUT_S = 10.0
 _NEW_ROUTER_TIMEOUT_S = 20.0
 """The wait for a new router. In a metro without homes, a router does not become ready."""
 _HAPROXY_FILE = "haproxy/haproxy.cfg"
@@ -211,19 +216,39 @@ class Installer:
     def _restart_unit(self, unit: str) -> None:
         is_ready = partial(self._is_ready, unit)
         may_stop = partial(self._is_journal_ready, is_before_restart=True)
+        timeout_s = _READY_TIMEOUT_S
+        if unit == bundle.JOURNAL_UNIT:
+            timeout_s += _SCAN_TIMEOUT_S_PER_GB * self._read_database_size_bytes() / 1e9
+            self._wait_for_replacement(timeout_s)
         if unit == bundle.JOURNAL_UNIT and not _wait_until(may_stop, _READY_TIMEOUT_S):
             raise ConfigError(
                 f"{unit} was not restarted, because `journal status` fails; if most replicas are "
                 "new, push to those first, and if certificates have expired, push without --restart"
             )
-        timeout_s = _READY_TIMEOUT_S
-        if unit == bundle.JOURNAL_UNIT:
-            timeout_s += _SCAN_TIMEOUT_S_PER_GB * self._read_database_size_bytes() / 1e9
         _run_command("systemctl", "restart", unit)
         if not _wait_until(is_ready, timeout_s):
             raise ConfigError(f"{unit} is not ready {timeout_s:.0f} s after its restart")
         if unit == bundle.JOURNAL_UNIT:
             (self.config_directory / _PREVIOUS_JOURNAL_FILE).unlink(missing_ok=True)
+
+    def _wait_for_replacement(self, timeout_s: float) -> None:
+        """Let a new replica take an absent one's vote, so that a restart keeps the majority.
+
+        Beside supervisors of release 0.9.0 it joins only after their restart, so that follows
+        after `timeout_s` in any case.
+        """
+        paths = [self.config_directory / each for each in (_JOURNAL_FILE, _PREVIOUS_JOURNAL_FILE)]
+        if not paths[1].exists():
+            return
+        config, previous = (load_config(each, SupervisorConfig) for each in paths)
+        previous_names = {each.name for each in previous.replicas}
+        added = [each for each in config.replicas if each.name not in previous_names]
+        if len(added) != 1 or _check_journal_status(paths[1]):
+            return
+        is_listening = partial(_is_listening, added[0].supervisor_address)
+        if not _wait_until(is_listening, _NEW_REPLICA_TIMEOUT_S):
+            raise ConfigError(f"{bundle.JOURNAL_UNIT} {DEFERRAL_MESSAGE}; push to {added[0].name}")
+        _wait_until(partial(_check_journal_status, paths[0]), timeout_s)
 
     def _read_database_size_bytes(self) -> int:
         config = load_config(self.config_directory / _JOURNAL_FILE, SupervisorConfig)
@@ -245,7 +270,7 @@ class Installer:
         if _check_journal_status(previous_path):
             return True
         versions = [load_config(each, SupervisorConfig) for each in (path, previous_path)]
-        # A replacement joins only once the other replicas have restarted with its name.
+        # Some replacements join only once the other replicas have restarted with their names.
         names, previous_names = ({each.name for each in config.replicas} for config in versions)
         excluded_names = names - previous_names
         # etcd serves its new certificate at once, and that does not name its old host.
@@ -307,6 +332,12 @@ def _is_router_ready(api_address: str) -> bool:
     with contextlib.closing(connection), contextlib.suppress(OSError, http.client.HTTPException):
         connection.request("GET", "/readyz")
         return connection.getresponse().status == 200
+    return False
+
+
+def _is_listening(address: str) -> bool:
+    with contextlib.suppress(OSError), socket.create_connection(split_address(address), timeout=2):
+        return True
     return False
 
 

@@ -18,7 +18,7 @@ from typing import BinaryIO
 from hearthline.config import ConfigError
 from hearthline.objects.config import DEFAULT_SQLITE_NAME
 from hearthline.protocol.files import sync_directory
-from hearthline.replica import operations
+from hearthline.replica import backup_origin, operations
 from hearthline.replica.config import SupervisorConfig
 from hearthline.replica.data_check import DataCheck
 from hearthline.replica.database_file import find_value
@@ -113,12 +113,17 @@ def _is_sqlite_file(path: Path) -> bool:
         return file.read(len(_SQLITE_HEADER)) == _SQLITE_HEADER
 
 
-def restore_etcd(config: SupervisorConfig, backup_path: Path, may_replace: bool) -> bool:
+def restore_etcd(
+    config: SupervisorConfig, backup_path: Path, may_replace: bool, metro: str = ""
+) -> bool:
     """Start a new journal from a backup. Return whether the object store was restored too.
 
     That happens only if `config` names an embedded store, and its file is absent.
+    `metro` is the name that the backup must have, if not that of the replica's credential.
     """
+    own_names = {metro} if metro else backup_origin.read_credential_names(config)
     if not _is_sqlite_file(backup_path):
+        backup_origin.check_origin(backup_origin.read_snapshot_names(backup_path), own_names)
         asyncio.run(operations.restore_group(config, backup_path, may_replace))
         return False
     if not may_replace:
@@ -133,6 +138,8 @@ def restore_etcd(config: SupervisorConfig, backup_path: Path, may_replace: bool)
                 raise ConfigError(f"{backup_path} is no backup of etcd; pass --sqlite-path")
             rows = backup.execute("SELECT data FROM snapshot ORDER BY number")
             snapshot.writelines(data for (data,) in rows)
+            snapshot.flush()
+            backup_origin.check_origin(backup_origin.read_snapshot_names(snapshot_path), own_names)
             is_restored = bool(store_path and restore_objects(backup, store_path))
         asyncio.run(operations.restore_group(config, snapshot_path, may_replace))
     return is_restored
@@ -203,18 +210,22 @@ def restore_sqlite(
     may_replace: bool,
     is_entry_intact: _EntryCheck = has_checksum,
     store_path: Path | None = None,
+    metro: str = "",
 ) -> bool:
     """Replace the journal's file, also a damaged one. Running routers then open the new one.
 
     A file without a digest, such as a copy of a closed journal, must pass `is_entry_intact`.
     Return whether the object store was absent, and was restored too. `store_path` defaults to the
-    store's location at the time of the backup.
+    store's location at the time of the backup. `metro` is the name that the backup must have, if
+    not one of the replaced journal's.
     """
     if sqlite_path.exists() and not may_replace:
         raise ConfigError(
             f"{sqlite_path} exists; pass --accept-data-loss to discard every write since the backup"
         )
     _verify_backup(backup_path, is_entry_intact)
+    own_names = {metro} if metro else backup_origin.read_sqlite_names(sqlite_path)
+    backup_origin.check_origin(backup_origin.read_sqlite_names(backup_path), own_names)
     with create_scratch_directory(sqlite_path.parent, ".restore-") as directory:
         path = Path(directory) / "journal"
         _copy_sqlite_journal(backup_path, path, application_id=0)

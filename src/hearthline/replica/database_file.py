@@ -64,7 +64,7 @@ class Damage:
         return self.structure_error or f"the entry {self.first_key!r} is damaged"
 
 
-class _StructureError(Exception):
+class StructureError(Exception):
     pass
 
 
@@ -80,7 +80,7 @@ def find_damage(file: BinaryIO, meta_page: bytes = b"") -> Damage:
         metadata = dict(tree.list_bucket(buckets[b"meta"]))
         compacted_revision = int.from_bytes(metadata.get(b"scheduledCompactRev", b"\1")[:8])
         _check_entries(tree.list_bucket(buckets[b"key"]), compacted_revision, damage)
-    except (_StructureError, struct.error, KeyError, OSError) as error:
+    except (StructureError, struct.error, KeyError, OSError) as error:
         damage.structure_error = f"its structure is damaged: {error}"
     return damage
 
@@ -102,7 +102,7 @@ def compute_hash(path: Path, meta_page: bytes, revision: int) -> tuple[int, int]
                 return None
             for data in tree.list_leaf_data(buckets[b"key"], end_key):
                 checksum = zlib.crc32(data, checksum)
-    except (_StructureError, struct.error, KeyError) as error:
+    except (StructureError, struct.error, KeyError) as error:
         raise ValueError(f"its structure is damaged: {error}") from error
     return checksum, int.from_bytes(compacted[:8])
 
@@ -135,12 +135,12 @@ def _check_entries(
             (max(previous_main, compacted_revision) + 1, 0),
         )
         if main > compacted_revision and (main, sub) not in expected:
-            raise _StructureError(f"the revision before {revision.hex()} is missing")
+            raise StructureError(f"the revision before {revision.hex()} is missing")
         if main != previous_main:
             expected_varint, deleted_keys = encode_varint(main), []
         previous_main, previous_sub = main, sub
         if not (header := _KEY_HEADER.match(record)):
-            raise _StructureError(f"revision {revision.hex()} has no key")
+            raise StructureError(f"revision {revision.hex()} has no key")
         key_end = header.end() + decode_varint(header[1])
         key = record[header.end() : key_end]
         if damaged_entries:
@@ -149,13 +149,13 @@ def _check_entries(
             # An unfinished compaction has removed the versions before a deletion first.
             is_orphan = hash(key) not in key_hashes and main > compacted_revision
             if is_orphan or key_end != len(record):
-                raise _StructureError(f"revision {revision.hex()} deletes no existing key")
+                raise StructureError(f"revision {revision.hex()} deletes no existing key")
             key_hashes.discard(hash(key))
             deleted_keys.append(key)
             continue
         key_hashes.add(hash(key))
         if not (header := _VALUE_HEADER.match(record, key_end)):
-            raise _StructureError(f"revision {revision.hex()} is not a key and a value")
+            raise StructureError(f"revision {revision.hex()} is not a key and a value")
         value = record[header.end() :]
         if (
             header[1] != expected_varint
@@ -166,7 +166,7 @@ def _check_entries(
                 output_damage.first_key = key
             damaged_entries[key] = Entry(key, value, decode_varint(header[1]))
         elif key == keys.REVISION and not _are_listed(deleted_keys, value):
-            raise _StructureError(f"revision {main} deletes a key that its batch does not list")
+            raise StructureError(f"revision {main} deletes a key that its batch does not list")
 
 
 def _are_listed(deleted_keys: list[bytes], checksums: bytes) -> bool:
@@ -182,17 +182,17 @@ class _Tree:
         offset = first[1] if first else os.sysconf("SC_PAGE_SIZE")
         second = None if meta_page else _parse_meta(os.pread(descriptor, _META.size, offset))
         if not (metas := [each for each in (first, second) if each]):
-            raise _StructureError("both meta pages are invalid")
+            raise StructureError("both meta pages are invalid")
         _, self._page_bytes, self.root_id, self._page_count = max(metas)
 
     def read_page(self, page_id: int) -> bytes:
         if not 1 < page_id < self._page_count:
-            raise _StructureError(f"page {page_id} is not among its {self._page_count} pages")
+            raise StructureError(f"page {page_id} is not among its {self._page_count} pages")
         offset = page_id * self._page_bytes
         page = os.pread(self._descriptor, self._page_bytes, offset)
         stored_id, _, _, overflow_count = _PAGE_HEADER.unpack_from(page)
         if stored_id != page_id or page_id + overflow_count >= self._page_count:
-            raise _StructureError(f"page {page_id} has an invalid header")
+            raise StructureError(f"page {page_id} has an invalid header")
         if overflow_count:
             return os.pread(self._descriptor, (1 + overflow_count) * self._page_bytes, offset)
         return page
@@ -223,11 +223,11 @@ class _Tree:
         for page, min_key in self._list_leaves(root_page, b"", depth=0):
             # A search finds a key only if its page's branch key follows every earlier key.
             if min_key and min_key <= previous_key:
-                raise _StructureError(f"the branch key {min_key.hex()} is out of order")
+                raise StructureError(f"the branch key {min_key.hex()} is out of order")
             for start, (_, key_bytes, value_bytes) in _list_elements(page, _LEAF_ELEMENT):
                 key = page[start : start + key_bytes]
                 if key <= previous_key or key < min_key:
-                    raise _StructureError(f"the key {key.hex()} is out of order")
+                    raise StructureError(f"the key {key.hex()} is out of order")
                 yield key, page[start + key_bytes : start + key_bytes + value_bytes]
                 previous_key = key
 
@@ -243,7 +243,7 @@ class _Tree:
                 key = max(page[start : start + key_bytes], min_key)
                 yield from self._list_leaves(self.read_page(child_id), key, depth + 1)
         else:
-            raise _StructureError(f"page {page_id} has type {page_type}, {element_count} elements")
+            raise StructureError(f"page {page_id} has type {page_type}, {element_count} elements")
 
 
 def _list_elements(page: bytes, layout: struct.Struct) -> list[tuple[int, tuple[int, ...]]]:
@@ -253,12 +253,12 @@ def _list_elements(page: bytes, layout: struct.Struct) -> list[tuple[int, tuple[
     data_offset = offset + element_count * layout.size
     for fields in layout.iter_unpack(page[offset:data_offset]):
         if offset + fields[0] != data_offset:
-            raise _StructureError(f"page {page_id} has a gap among its {element_count} elements")
+            raise StructureError(f"page {page_id} has a gap among its {element_count} elements")
         elements.append((data_offset, fields))
         offset += layout.size
         data_offset += fields[1] + (fields[2] if layout is _LEAF_ELEMENT else 0)
     if data_offset > len(page):
-        raise _StructureError(f"the elements of page {page_id} exceed its size")
+        raise StructureError(f"the elements of page {page_id} exceed its size")
     return elements
 
 

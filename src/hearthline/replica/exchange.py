@@ -15,6 +15,7 @@ from hearthline.replica.config import ReplicaConfig, SupervisorConfig
 from hearthline.replica.group import REQUEST_TIMEOUT_S, Group
 from hearthline.replica.rules import Check
 from hearthline.replica.state import PeerReport, ReplicaState
+from hearthline.store.witness.histories import Histories, MemberKey
 from hearthline.store.witness.messages import TICK_INTERVAL_S, WitnessRequest
 from hearthline.store.witness.state_file import StateFile
 
@@ -52,6 +53,7 @@ class StateExchange:
         self._save_lock = asyncio.Lock()
         self._has_news = {replica.name: asyncio.Event() for replica in config.other_replicas}
         self._reports: dict[str, tuple[PeerReport, float]] = {}
+        self._replacement_name: str | None = None
         self._routers_seen_at: dict[str, float] = {}
         self._remembering_machines: set[str] = set()
         self._current_machines: set[str] = set()
@@ -101,16 +103,48 @@ class StateExchange:
         await asyncio.shield(self._write_state())
 
     async def receive_report(self, report: PeerReport) -> None:
-        if report.name not in self._has_news:
+        is_listed = report.name in self._has_news
+        if not (is_listed or self._admit_replacement(report)):
             raise ValueError(f"`name` is {report.name}, expected one of {list(self._has_news)}")
-        self.state = self.state.receive_report(report, self.check is Check.VERIFIED)
-        if report.is_stopping:
+        state = self.state.receive_report(report, self.check is Check.VERIFIED)
+        if state.epoch != self.state.epoch:  # Only this process can have passed on that secret.
+            trusted_fingerprints = self._build_report(state).trusted_fingerprints
+            state = replace(state, authority_fingerprints=trusted_fingerprints)
+        self.state = state
+        if is_listed and report.is_stopping:
             self.stopping_names.add(report.name)
-        address = self._config.get_replica(report.name).peer_address
-        # A replaced machine that runs again is a witness, but does not speak for its successor.
-        if not report.is_stale or report.peer_addresses.get(report.name, address) == address:
+        if is_listed and not self._is_from_replaced_machine(report):
             self._reports[report.name] = report, self._loop.time()
         await self._save_unless_only_ticks()
+
+    def _admit_replacement(self, report: PeerReport) -> bool:
+        """Return whether the unlisted sender is a new replica that takes an absent one's place.
+
+        It can then join before this supervisor restarts with the new `replicas`. It counts toward
+        no majority here until that restart.
+        """
+        names = {replica.name for replica in self._config.replicas}
+        dropped_names = names - report.peer_addresses.keys()
+        if (
+            len(report.peer_addresses) == len(names)
+            and dropped_names.isdisjoint([self._config.name, *self.get_reports()])
+            and len(dropped_names) == 1
+            and not _find_latest_member(self.state.histories, report.name)
+        ):
+            self._replacement_name = report.name
+        return report.name == self._replacement_name
+
+    def _is_from_replaced_machine(self, report: PeerReport) -> bool:
+        """Such a machine is a witness if it runs again, but does not speak for its successor."""
+        name = report.name
+        configured_address = self._config.get_replica(name).peer_address
+        address = report.peer_addresses.get(name, configured_address)
+        if (current := self.get_reports().get(name)) and not current.is_stale:
+            members = [_find_latest_member(each.histories, name) for each in (report, current)]
+            is_outdated = report.is_stale or members[0] < members[1]
+            if is_outdated and address != current.peer_addresses.get(name, configured_address):
+                return True
+        return report.is_stale and address != configured_address
 
     async def receive_witness_request(self, request: WitnessRequest) -> None:
         now, seen_at = self._loop.time(), self._routers_seen_at
@@ -182,3 +216,7 @@ class StateExchange:
 def _omit_ticks(state: ReplicaState) -> object:
     counts = [(history.member, history.incarnation_count) for history in state.witnessed]
     return counts, state.epoch, state.stale_reason, state.has_forked, state.regression
+
+
+def _find_latest_member(histories: Histories, name: str) -> MemberKey | tuple[()]:
+    return max((each.member for each in histories if each.member.name == name), default=())

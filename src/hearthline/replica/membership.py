@@ -107,6 +107,15 @@ async def prepare_join(
             await _call_cluster(voter, Method.REMOVE_MEMBER, timeout_s, member_id=member.member_id)
 
 
+async def check_not_replaced(voter: Endpoint, config: SupervisorConfig) -> None:
+    """Raise `StoreUnavailableError` if a rejoin would remove a voter with another name."""
+    for member in _list_replaced_members(await list_members(voter), config):
+        if (name := member.get_replica_name(config)) != config.name != member.name:
+            raise StoreUnavailableError(
+                f"{name} has replaced this one; stop this service, or empty its data_directory"
+            )
+
+
 async def has_own_member(voter: Endpoint, config: SupervisorConfig) -> bool:
     members = await list_members(voter)
     return any(member.get_replica_name(config) == config.name for member in members)

@@ -1,6 +1,7 @@
 """What an operator can do to a group of replicas. A refusal is a `ConfigError`."""
 
 import asyncio
+import contextlib
 from collections.abc import Collection, Iterable
 from dataclasses import dataclass
 from pathlib import Path
@@ -100,34 +101,46 @@ async def force_recovery(config: SupervisorConfig) -> str:
             raise ConfigError(f"{names[0]} has not checked its log yet; wait for it, or stop it")
         await asyncio.sleep(_LOG_CHECK_POLL_INTERVAL_S)
     if (own := description.statuses[config.name]) and not description.inconsistency:
-        indexes = _list_candidate_indexes(own, description.statuses.values())
-        own_index = indexes.get(config.name, (own.generation, 0, True))
+        indexes = await _fetch_candidate_indexes(config, own, description.statuses.values())
+        own_index = indexes.get(config.name, (own.generation, 0, 0, True))
         if own_index < max(indexes.values(), default=own_index):
             best_name = max(indexes, key=indexes.__getitem__)
             best, advice = description.statuses[best_name], f"pass --name {best_name}"
             if own.position and best and not best.position:
                 advice = (
-                    f"stop it to lose the writes from index {own_index[1]} to "
-                    f"{indexes[best_name][1]}, or to lose its damaged entries instead, {advice}"
+                    f"stop it to lose the writes from index {own_index[2]} to "
+                    f"{indexes[best_name][2]}, or to lose its damaged entries instead, {advice}"
                 )
             raise ConfigError(f"{best_name} has a more advanced log; {advice}")
     async with Group(config) as group:
         return await group.send_command(config.own_replica, "force-recovery", b"{}")
 
 
-def _list_candidate_indexes(
-    own: SupervisorStatus, statuses: Iterable[SupervisorStatus | None]
-) -> dict[str, tuple[int, int, bool]]:
-    """Return by name the generation, the commit index, and whether the database is intact.
+async def _fetch_candidate_indexes(
+    config: SupervisorConfig, own: SupervisorStatus, statuses: Iterable[SupervisorStatus | None]
+) -> dict[str, tuple[int, int, int, bool]]:
+    """Return by name the generation, a term, an index, and whether the database is intact.
 
     Replicas that stay in different epochs have forked, and then the operator chooses.
-    Commit indexes are in order whatever their terms, which a damaged log overstates.
+    The logs' ends decide, as in an election. If one is unknown, the commit indexes do, which can
+    be 0.4 s old. Those are in order whatever their terms, which a damaged log overstates.
     """
     peers = [each for each in statuses if each and each.epoch_number == own.epoch_number]
+    positions = {e.name: position for e in peers if (position := e.position or e.damaged_position)}
+    log_ends = {name: (0, index) for name, (_, index) in positions.items()}
+    with contextlib.suppress(ConfigError, msgspec.ValidationError):
+        async with Group(config) as group:
+            log_ends = {
+                name: msgspec.json.decode(
+                    await group.send_command(config.get_replica(name), "log-end", b"{}"),
+                    type=tuple[int, int],
+                )
+                for name in positions
+            }
     return {
-        each.name: (each.generation, position[1], bool(each.position))
+        each.name: (each.generation, *log_ends[each.name], bool(each.position))
         for each in peers
-        if (position := each.position or each.damaged_position)
+        if each.name in positions
     }
 
 

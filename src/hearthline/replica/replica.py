@@ -175,13 +175,18 @@ class Replica:
         is_candidate = not (state.stale_reason or state.is_learner or self.failed_start_count)
         silence_s = asyncio.get_running_loop().time() - self.etcd_responded_at
         is_candidate &= silence_s < WITNESS_TIMEOUT_S
+        addresses = {each.name: each.peer_address for each in self.config.replicas}
+        for name, report in self.exchange.get_reports().items():
+            if not report.is_stale:  # Its machine may have been replaced since this start.
+                addresses[name] = report.peer_addresses.get(name, addresses[name])
         return replace(
             state.build_report(self.is_voting(), self.disk_monitor.samples_s),
-            peer_addresses={each.name: each.peer_address for each in self.config.replicas},
+            peer_addresses=addresses,
             has_voted=self.committed_at > -math.inf,
             is_private=self.is_private,
             is_isolated=self.is_isolated,
             has_file_digest=True,
+            trusted_fingerprints=self.group.authority_fingerprints,
             is_recovering=self.is_recovering,
             is_stopping=self.is_stopping,
             is_candidate=is_candidate and bool(state.history),

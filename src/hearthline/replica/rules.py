@@ -167,7 +167,9 @@ def decide_action(state: ReplicaState, view: View) -> Decision:
         return Wait("a majority of the supervisors has yet to store this start")
     if not view.revoked_serial_numbers.isdisjoint(state.peer_serial_numbers):
         return AdvanceEpoch()  # With the secret of this one, a revoked replica can reach etcd.
-    if not state.authority_fingerprints <= view.authority_fingerprints:
+    retired = state.authority_fingerprints - view.authority_fingerprints
+    # A replica that still trusts such an authority would give its holders the next secret too.
+    if retired and all(retired.isdisjoint(r.trusted_fingerprints) for r in view.reports.values()):
         return AdvanceEpoch()
     if not source and _should_await_election(state, view):
         return Wait("a majority that is running or more advanced is electing a leader")

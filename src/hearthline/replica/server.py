@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 import signal
 from collections.abc import AsyncIterator
 from functools import partial
@@ -21,6 +22,7 @@ from hearthline.replica.consistency import fetch_digest, fetch_file_digest
 from hearthline.replica.credentials import check_journal_credentials, replace_expired_credential
 from hearthline.replica.disk import ReplicaDisk
 from hearthline.replica.group import SNAPSHOT_CONTENT_TYPE, Group
+from hearthline.replica.log_progress import read_log_end
 from hearthline.replica.programs import check_etcd_version, find_tool
 from hearthline.replica.replica import Replica
 from hearthline.replica.state import PeerEpoch, PeerReport
@@ -99,6 +101,7 @@ class _Endpoints:
             web.post(WITNESS_PATH, self._exchange_histories),
             web.post("/digest", self._send_digest),
             web.post("/file-digest", self._send_file_digest),
+            web.post("/log-end", self._send_log_end),
             web.post("/bootstrap", self._run_bootstrap),
             web.post("/force-recovery", self._run_forced_recovery),
             web.post("/restore", self._run_restore),
@@ -151,6 +154,14 @@ class _Endpoints:
     async def _send_file_digest(self, request: web.Request) -> web.Response:
         revision, replica = msgspec.json.decode(await request.read(), type=int), self._replica
         return _create_response(await fetch_file_digest(replica.config, replica.group, revision))
+
+    async def _send_log_end(self, _: web.Request) -> web.Response:
+        """Send the last term and index, or null unless the log has passed its check."""
+        replica, log_end = self._replica, None
+        is_checked = replica.log_check is not rules.LogCheck.FIRST_PENDING
+        if is_checked and replica.readable_index == math.inf:
+            log_end = await asyncio.to_thread(read_log_end, replica.disk.log_directory)
+        return _create_response(log_end)
 
     async def _run_bootstrap(self, request: web.Request) -> web.Response:
         await self._supervisor.bootstrap(msgspec.json.decode(await request.read(), type=PeerEpoch))

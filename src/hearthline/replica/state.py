@@ -59,7 +59,7 @@ class PeerReport(msgspec.Struct, frozen=True):
     is_voter: bool
     fsync_samples_s: tuple[float, ...] = ()
     peer_addresses: dict[str, str] = {}
-    """The peer address of each replica, by name, as in the sender's configuration."""
+    """The peer address of each replica, by name: as reported to the sender, or else configured."""
     has_voted: bool = False
     """Whether the sender's etcd has been a voter since its supervisor started."""
     is_private: bool = False
@@ -85,6 +85,8 @@ class PeerReport(msgspec.Struct, frozen=True):
 
     Unlike `fsync_samples_s`, it is known before an election.
     """
+    trusted_fingerprints: frozenset[str] = frozenset()
+    """The journal authorities whose credentials get the secret of the epoch from the sender."""
     refused_snapshot_count: int = 0
     """The refusals since the sender's supervisor started.
 

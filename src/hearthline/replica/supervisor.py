@@ -323,11 +323,12 @@ class Supervisor:
         The data is moved only once the group has accepted the new member.
         """
         config, exchange, group = self._config, self._exchange, self._replica.group
+        voter = group.get_endpoint(decision.source)
         if view.has_data:
+            await membership.check_not_replaced(voter, config)
             self._replica.set_phase(
                 Phase.WAITING, f"replacing this disk, because {decision.reason}"
             )
-        voter = group.get_endpoint(decision.source)
         should_remove = partial(rules.should_remove_learner, state=exchange.state, view=view)
         await membership.prepare_join(voter, config, should_remove, group.get_write_timeout_s())
         peer_url = format_peer_url(config.own_replica.peer_address)

@@ -7,9 +7,11 @@ import re
 import signal
 
 import pytest
+from msgspec.structs import replace
 
 from hearthline.config import ConfigError
 from hearthline.replica import operations
+from hearthline.replica.disk import ReplicaDisk
 from hearthline.store.interface import Transaction
 from hearthline.store.witness.messages import Phase
 from tests.support.journal import WITNESS_DELAY_S, ReplicaGroup, assert_recovered
@@ -118,3 +120,21 @@ async def test_repeated_recoveries_under_load_lose_only_what_the_disk_lacked(sta
         assert not await operations.force_recovery(group.get_config(survivor))
         group.start(*(name for name in group.names if name != survivor))
         await assert_recovered(group, load)
+
+
+async def test_recovery_refuses_a_replica_whose_log_is_shorter_than_its_index_shows(start_group):
+    """K367. `c` has recorded the commit index of `a`, as if it lacked only the last entries."""
+    group, load = await start_group(5)
+    group.kill("c")
+    await load.wait_for_writes()
+    await group.read_replica("a", b"LOAD/")
+    await load.close()
+    group.kill(*group.processes)
+    for name in "ac":
+        with contextlib.closing(ReplicaDisk(group.directory / name).state_file) as file:
+            file.write_value(replace(file.read_value(), position=(2, 1)))
+    group.start("a", "c")
+    for name in "ac":
+        await group.wait_for_phase(name, Phase.WAITING, "replicas are reachable")
+    with pytest.raises(ConfigError, match="a has a more advanced log"):
+        await operations.force_recovery(group.get_config("c"))

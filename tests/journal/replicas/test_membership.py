@@ -84,6 +84,26 @@ async def test_replacement_with_a_new_name_takes_the_lost_replicas_vote(start_gr
     await assert_recovered(group, load)
 
 
+async def test_replacement_votes_before_the_others_restart_and_keeps_its_vote(start_group):
+    """K1397. The replaced replica then returns."""
+    group, load = await start_group()
+    group.kill("c")
+    replicas, old_config = [*read_replicas(group)[:2], group.describe_replica("d")], group.config
+    group.names.append("d")
+    group.config_paths["d"] = group.config_path
+    group.update_config("d", replicas=replicas)
+    group.config = new_config = load_config(group.config_paths["d"], SupervisorConfig)
+    group.start("d")
+    member_id = (await group.wait_for_phase("d", Phase.VOTER)).member_id
+    group.start("c")
+    group.config = old_config
+    assert await group.wait_for_vote_or_reason("c", "has replaced this") is Phase.WAITING
+    group.kill("c", "a")
+    group.config = new_config
+    assert (await group.fetch_status("d")).member_id == member_id
+    await assert_recovered(group, load)
+
+
 async def test_status_excludes_a_replacement_only_until_it_has_joined(start_group):
     """`deploy install` passes `--exclude` for as long as it has the previous `journal.toml`."""
     group, load = await start_group()
@@ -162,13 +182,17 @@ async def test_status_fails_until_voters_that_the_file_lacks_are_removed(start_g
     await assert_recovered(group, load)
 
 
-async def test_replaced_machine_that_runs_again_leaves_its_successor_alone(start_group):
+@pytest.mark.parametrize("updated_names", ["ab", ""])
+async def test_replaced_machine_that_runs_again_leaves_its_successor_alone(
+    start_group, updated_names
+):
+    """K101."""
     group, load = await start_group()
     group.kill("c")
     old_config, old_directory = group.config, group.directory / "old"
     (group.directory / "c").rename(old_directory)
     replicas = [*read_replicas(group)[:2], group.describe_replica("c")]
-    await restart_with_replicas(group, replicas, "a", "b")
+    await restart_with_replicas(group, replicas, *updated_names)
     group.update_config("c", replicas=replicas)
     group.config = new_config = load_config(group.config_paths["c"], SupervisorConfig)
     group.start("c")

@@ -8,7 +8,11 @@ from click.testing import CliRunner
 from hearthline.cli.journal import command
 from hearthline.config import ConfigError
 from hearthline.journal.config import JournalConfig
-from hearthline.journal.generation import ForeignJournalError, register_generation
+from hearthline.journal.generation import (
+    ForeignJournalError,
+    encode_generation,
+    register_generation,
+)
 from hearthline.journal.stores import open_store
 from hearthline.replica import operations
 from hearthline.store import keys
@@ -151,3 +155,14 @@ async def test_sqlite_journal_is_restored_under_a_running_router(tmp_path):
     await store.close()
     assert after.entries[0].value == b"old"
     assert after.cluster_id != before.cluster_id
+
+
+async def test_restore_refuses_the_backup_of_another_metro(start_group, tmp_path):
+    """K233. The replica's credential is of denver."""
+    (group, load), path = await start_group(1), tmp_path / "journal.backup"
+    write = Transaction(puts=[encode_generation(1, metro="boulder")])
+    await wait_for_result(lambda: load.store.transact(write))
+    assert (await group.run_command("a", "backup", str(path))).returncode == 0
+    result = await group.run_command("a", "restore", str(path), "--accept-data-loss")
+    assert result.returncode and "pass --metro boulder" in result.stderr
+    await assert_recovered(group, load)

@@ -110,3 +110,47 @@ class ExpireResponses(ArchiveOperation):
             await self.fleet.wait_for_erasure(text, 90)
         reply = await self.fleet.call_like_sdk(self.router_id, "GET", self.path)
         assert reply.status == 410, f"the expired response gives {reply.status}"
+
+
+class RepairIndex(ArchiveOperation):
+    """A read finds the index damaged, and a job rebuilds it from the log."""
+
+    call_pattern = r"objects (write|delete|get) (index|damaged)|objects get log"
+    settle_s = 20.0
+
+    async def prepare(self):
+        await self.create_responses()
+        await self.wait_for_removal()
+        database = self.fleet.cluster.object_service.database
+        for path, stored in list(database.objects.items()):
+            if path.startswith("index/"):
+                database.write_object(path, bytes(len(stored.data)), stored.version)
+
+    async def run(self):
+        await self.fleet.call(self.router_id, "GET", self.kept_path, tenant="other")
+
+    async def check_result(self):
+        await self.check_kept_response()
+
+    async def delete_data(self):
+        if not (self.fault and self.fault.destroys_object):
+            await self.fleet.call_until_success(self.router_id, "DELETE", self.path)
+            await self.check_deleted_response()
+
+    async def check_late_write(self):
+        await self.check_deleted_response()
+        await self.check_kept_response()
+
+
+class EraseUnstoredText(ArchiveOperation):
+    """The receipt of a `store: false` response erases its text, which is never archived."""
+
+    call_pattern = r"journal write .*(text|receipt|expir)"
+    retention_s = 30
+
+    async def run(self):
+        body = {"model": MODEL, "input": SECRET, "max_output_tokens": 16, "store": False}
+        await self.fleet.call_like_sdk(self.router_id, "POST", "responses", body, key="key")
+
+    async def check_result(self):
+        await self.fleet.wait_for_erasure(SECRET, 120)

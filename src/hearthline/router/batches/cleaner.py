@@ -2,7 +2,7 @@
 
 import asyncio
 import functools
-from collections import defaultdict
+from collections.abc import Mapping
 from typing import NamedTuple
 
 from hearthline.archive.concurrency import map_concurrently
@@ -14,7 +14,10 @@ from hearthline.storage_errors import DamagedDataError
 
 _INTERVAL_S = 5.0
 _PASS_TIMEOUT_S = 15.0
-_CONCURRENCY = 64
+_CONCURRENCY = 160
+_VIEW_CONCURRENCY = _CONCURRENCY // 3
+"""A view makes three listings at once."""
+_MAX_TRY_COUNT = 3
 _MAX_LISTED_CHECK_COUNT = 100_000
 _FIRST_RECHECK_S = 30.0
 _RECHECK_FACTOR = 4
@@ -28,6 +31,10 @@ class _TenantView(NamedTuple):
     """The queued batches that use each data key or batch key."""
     reservation_keys: dict[str, list[str]]
     """By their data keys."""
+    part_paths: dict[str, list[str]]
+    """By their data keys."""
+    removed_keys: list[str]
+    """The data keys of the files whose records this pass has deleted."""
 
 
 class BatchCleaner:
@@ -38,24 +45,53 @@ class BatchCleaner:
         await jobs.run_job("file_cleanup", self.run_checks, _INTERVAL_S)
 
     async def run_checks(self) -> None:
+        """Run the checks of stored data first, because most others only repeat an erasure."""
         checks = await self._store.list_due_checks(_MAX_LISTED_CHECK_COUNT)
         views: dict[str, _TenantView] = {}
-        locks = defaultdict[str, asyncio.Lock](asyncio.Lock)
+
+        async def read_view(tenant: str) -> None:
+            views[tenant] = await self._read_view(tenant)
 
         async def run_check(check: Check) -> None:
-            async with locks[check.tenant]:
-                if check.tenant not in views:
-                    views[check.tenant] = await self._read_view(check.tenant)
             if await self._run_check(check, views[check.tenant]):
                 await self._store.delete_check(check)
 
-        await process_items(
-            checks,
+        def rank_check(check: Check) -> tuple[bool, bool]:
+            view = views[check.tenant]
+            return check.key not in view.file_keys, check.key not in view.part_paths
+
+        run_items = functools.partial(process_items, max_try_count=_MAX_TRY_COUNT)
+        tenants = dict.fromkeys(each.tenant for each in checks)
+        await run_items(
+            tenants, read_view, concurrency=_VIEW_CONCURRENCY, timeout_s=_PASS_TIMEOUT_S
+        )
+        await run_items(
+            sorted((each for each in checks if each.tenant in views), key=rank_check),
             run_check,
             get_tenant=lambda each: each.tenant,
             concurrency=_CONCURRENCY,
             timeout_s=_PASS_TIMEOUT_S,
         )
+        await self._erase_removed_files(views)
+
+    async def _erase_removed_files(self, views: Mapping[str, _TenantView]) -> None:
+        """Delete the listed parts of the files whose records this pass has deleted.
+
+        That takes one call for each part. Their checks stay, and cover anything that it misses.
+        """
+        store, paths = self._store, dict[str, str]()
+
+        async def add_unused_parts(tenant: str) -> None:
+            view = views[tenant]
+            queue = [*await store.list_tenant_queue(tenant), *await store.list_tenant_queue(tenant)]
+            used_keys = {key for queued in queue for key in queued.list_data_keys()}
+            for key in view.removed_keys:
+                if key not in used_keys:
+                    paths.update(dict.fromkeys(view.part_paths.get(key, ()), tenant))
+
+        run_items = functools.partial(process_items, max_try_count=_MAX_TRY_COUNT)
+        await run_items([name for name in views if views[name].removed_keys], add_unused_parts)
+        await run_items(paths, store.delete_part, get_tenant=paths.get, concurrency=_CONCURRENCY)
 
     async def _read_view(self, tenant: str) -> _TenantView:
         """List what the tenant's checks depend on.
@@ -64,10 +100,14 @@ class BatchCleaner:
         exists after it has entered the queue. So the queue is listed before and after the files.
         """
         store, queue = self._store, await self._store.list_tenant_queue(tenant)
-        file_keys, reservations = await asyncio.gather(
-            store.list_file_keys(tenant), store.list_reservations(tenant)
+        file_keys, reservations, part_paths = await asyncio.gather(
+            store.list_file_keys(tenant),
+            store.list_reservations(tenant),
+            store.list_part_paths(tenant),
         )
-        view = _TenantView({ids.parse_data_key(key): key for key in file_keys}, {}, {})
+        view = _TenantView(
+            {ids.parse_data_key(key): key for key in file_keys}, {}, {}, part_paths, []
+        )
         for queued in dict.fromkeys([*queue, *await store.list_tenant_queue(tenant)]):
             for key in queued.key, *queued.list_data_keys():
                 view.users.setdefault(key, []).append(queued)
@@ -90,6 +130,7 @@ class BatchCleaner:
         if file_key := view.file_keys.get(key) or await store.find_file_key(tenant, key):
             if not await self._check_file(check, file_key):
                 await store.delete_record(tenant, file_key)
+                view.removed_keys.append(key)
                 return False  # A batch may have started since the listing.
         elif await self._is_data_used(key, view):
             return False
@@ -106,7 +147,9 @@ class BatchCleaner:
             await store.create_tombstone(tenant, file_key)
             return False
         try:
-            return await store.read_file(tenant, file_key) is not None
+            return not await store.has_expired(tenant, file_key) and bool(
+                await store.read_file(tenant, file_key)
+            )
         except DamagedDataError:
             # Its expiry is unknown, but no later than this.
             due_s = await store.read_time_s() + MAX_RETENTION_S

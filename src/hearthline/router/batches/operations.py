@@ -148,10 +148,10 @@ class Operations:
                 store.list_tenant_queue(tenant),
                 store.delete_record(tenant, key),
             )
-            if any(data_key in each.list_data_keys() for each in [*queue, *later_queue]):
-                await store.create_check(tenant, data_key, math.floor(time_s))
-            else:
-                await store.delete_data(tenant, data_key)
+            if not any(data_key in each.list_data_keys() for each in [*queue, *later_queue]):
+                return await store.delete_data(tenant, data_key)
+        with contextlib.suppress(OutageError):
+            await store.create_check(tenant, data_key, math.floor(time_s))
 
     async def list_file_keys(self, tenant: str, query: KeyQuery) -> list[str]:
         keys = await self._store.list_file_keys(tenant)

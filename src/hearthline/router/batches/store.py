@@ -142,6 +142,21 @@ class BatchStore:
         while parts := await self._objects.list_objects(directory):
             await map_concurrently(self._objects.delete_object, (part.path for part in parts))
 
+    async def list_part_paths(self, tenant: str) -> dict[str, list[str]]:
+        """Return the argument of `delete_part` for each of the tenant's parts, by data key."""
+        directory, paths = await self._locate("data", tenant), dict[str, list[str]]()
+        async for name in self._iterate_names("data", tenant):
+            paths.setdefault(name.partition("/")[0], []).append(f"{directory}/{name}")
+        return paths
+
+    async def delete_part(self, path: str) -> None:
+        await self._objects.delete_object(path)
+
+    async def has_expired(self, tenant: str, key: str) -> bool:
+        """Return whether the file's record says so. This takes one call, and `read_file` three."""
+        file = await self._read_value(FileRecord, "files", tenant, key)
+        return file is not None and file.expires_archive_s <= await self.read_time_s()
+
     async def create_file(self, tenant: str, file: FileRecord) -> None:
         data_key = ids.parse_data_key(file.key)
         await self.create_check(tenant, data_key, file.expires_archive_s)
