@@ -240,3 +240,11 @@ def test_replica_keeps_running_until_a_replacement_votes(directory, monkeypatch)
     monkeypatch.setattr(installer.time, "sleep", join_replacement)
     machine.install_bundle(should_restart=True)
     assert voters_at_restart == ["j1", "j2", "j4"]
+
+
+def test_new_replica_that_cannot_join_yet_does_not_stop_the_push(directory, monkeypatch):
+    """K2143."""
+    machine = MachineModel(directory, "denver/j1", monkeypatch)
+    with machine._installer._open_replica_disk().hold_lock():
+        monkeypatch.setattr(installer, "_check_journal_status", lambda *_: False)
+        machine.install_bundle(should_restart=True)

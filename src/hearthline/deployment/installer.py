@@ -214,6 +214,11 @@ class Installer:
         return path.read_text().split() if path.exists() else []
 
     def _restart_unit(self, unit: str) -> None:
+        if unit == bundle.JOURNAL_UNIT and self._is_waiting_to_join():
+            # It has no vote to lose, and may get one only after the other replicas' restarts.
+            _run_command("systemctl", "restart", unit)
+            (self.config_directory / _PREVIOUS_JOURNAL_FILE).unlink(missing_ok=True)
+            return
         is_ready = partial(self._is_ready, unit)
         may_stop = partial(self._is_journal_ready, is_before_restart=True)
         timeout_s = _READY_TIMEOUT_S
@@ -250,11 +255,17 @@ class Installer:
             raise ConfigError(f"{bundle.JOURNAL_UNIT} {DEFERRAL_MESSAGE}; push to {added[0].name}")
         _wait_until(partial(_check_journal_status, paths[0]), timeout_s)
 
-    def _read_database_size_bytes(self) -> int:
+    def _open_replica_disk(self) -> ReplicaDisk:
         config = load_config(self.config_directory / _JOURNAL_FILE, SupervisorConfig)
-        disk = ReplicaDisk(self.resolve_path(config.data_directory))
+        return ReplicaDisk(self.resolve_path(config.data_directory))
+
+    def _is_waiting_to_join(self) -> bool:
+        disk = self._open_replica_disk()
+        return disk.lock_path.exists() and disk.is_empty()
+
+    def _read_database_size_bytes(self) -> int:
         try:
-            return disk.database_path.stat().st_size
+            return self._open_replica_disk().database_path.stat().st_size
         except OSError:
             return 0
 

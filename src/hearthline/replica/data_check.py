@@ -212,7 +212,8 @@ class DataCheck:
                     *(self._fetch_digest(name, revision, is_of_file=True) for name in names)
                 )
                 if first.compact_revision == second.compact_revision <= revision:
-                    last_revision = (await self._fetch_digest(first_name, 0)).revision
+                    if (last_revision := first.revision) < second.revision:
+                        last_revision = (await self._fetch_digest(first_name, 0)).revision
                     is_equal = (first.cluster_id, first.hash) == (second.cluster_id, second.hash)
                     return is_equal and revision <= second.revision <= last_revision
         return False

@@ -44,6 +44,7 @@ class ReplicaDisk:
         self.scratch_directory = data_directory / "scratch"
         self.peer_tls_directory = data_directory / "peer-tls"
         self.private_tls_directory = data_directory / "private"
+        self.lock_path = data_directory / "lock"
         self.crl_path = data_directory / "revoked.crl"
         self._replaced_directory = data_directory / "replaced"
         self._archive_directory = data_directory / "archived"
@@ -55,7 +56,7 @@ class ReplicaDisk:
         with contextlib.ExitStack() as stack:
             try:
                 self._data_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-                lock_file = stack.enter_context((self._data_directory / "lock").open("w"))
+                lock_file = stack.enter_context(self.lock_path.open("w"))
                 fcntl.flock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
             except OSError as error:
                 cause = "in use by another supervisor" if type(error) is BlockingIOError else error

@@ -8,8 +8,10 @@ from collections import deque
 from prometheus_client.parser import text_string_to_metric_families
 
 from hearthline.replica import leadership
+from hearthline.replica.config import SupervisorConfig
 from hearthline.replica.exchange import StateExchange
 from hearthline.replica.group import Group
+from hearthline.replica.rules import count_majority
 from hearthline.store.etcd.maintenance import call_method, fetch_status
 from hearthline.store.etcd.schema import Method
 from hearthline.store.interface import StoreUnavailableError
@@ -29,9 +31,10 @@ def parse_metrics(text: str, *names: str) -> list[float] | None:
 
 
 class DiskMonitor:
-    def __init__(self, name: str, group: Group) -> None:
+    def __init__(self, config: SupervisorConfig, group: Group) -> None:
         self.samples_s: deque[float] = deque(maxlen=leadership.SAMPLE_COUNT)
-        self._name = name
+        self._config = config
+        self._name = config.name
         self._group = group
         self._transferred_at = -math.inf
 
@@ -53,7 +56,11 @@ class DiskMonitor:
                     self.samples_s.append((totals[0] - previous[0]) / fsync_count)
                 previous = totals or previous
                 voters = {n: r.fsync_samples_s for n, r in reports.items() if r.is_voter}
-                if successor := leadership.choose_successor(self.samples_s, voters):
+                # A leader resigns if it needs a follower whose fsync outlasts the election timeout.
+                timeout_s = self._config.election_timeout_ms / 1000
+                is_too_slow = min(self.samples_s, default=0.0) > timeout_s
+                fast_count = count_majority(len(self._config.replicas)) if is_too_slow else 1
+                if successor := leadership.choose_successor(self.samples_s, voters, fast_count):
                     await self._transfer_leadership(successor)
         finally:
             self.samples_s.clear()

@@ -33,9 +33,11 @@ def needs_samples(samples_s: Sequence[float], latest_durations_s: Iterable[float
 
 
 def choose_successor(
-    leader_samples_s: Sequence[float], voter_samples_s: Mapping[str, Sequence[float]]
+    leader_samples_s: Sequence[float],
+    voter_samples_s: Mapping[str, Sequence[float]],
+    min_fast_count: int = 1,
 ) -> str | None:
-    """Return the name of the voter that should lead instead, if any."""
+    """Return the name of the voter that should lead instead, if `min_fast_count` are faster."""
     if not is_disk_slow(leader_samples_s):
         return None
     candidates = [
@@ -43,4 +45,4 @@ def choose_successor(
         for name, samples_s in voter_samples_s.items()
         if len(samples_s) >= SAMPLE_COUNT and MIN_SPEEDUP * max(samples_s) <= min(leader_samples_s)
     ]
-    return min(candidates)[1] if candidates else None
+    return min(candidates)[1] if len(candidates) >= min_fast_count else None

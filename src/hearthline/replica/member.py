@@ -14,6 +14,7 @@ from hearthline.replica import election_timeout, membership, rules
 from hearthline.replica.data_check import DataCheck, Verdict
 from hearthline.replica.database_scan import DAMAGE_REASON, scan_file
 from hearthline.replica.disk_monitor import parse_metrics
+from hearthline.replica.election_clock import ElectionClock
 from hearthline.replica.erasure import FileEraser
 from hearthline.replica.etcd_process import format_peer_url, run_watchdog
 from hearthline.replica.isolation import IsolatedEtcd
@@ -23,6 +24,7 @@ from hearthline.replica.replica import Replica
 from hearthline.replica.revocations import Revocations
 from hearthline.replica.snapshot_gate import SnapshotGate, open_snapshot_gate
 from hearthline.replica.state import PeerEpoch
+from hearthline.replica.watchdog import TICK_TIMEOUT_S
 from hearthline.runtime import Runtime
 from hearthline.store.checksums import add_checksum
 from hearthline.store.etcd.codec import Header
@@ -76,6 +78,7 @@ class MemberRunner:
         self._runtime = Runtime()
         self._start_timeout_s = START_TIMEOUT_S
         self._start_elapsed_s = 0.0
+        self._ticked_at = -math.inf
         self._check_lock = asyncio.Lock()
         """Held during each check of a start or a snapshot. Their requests have own timeouts."""
         self._snapshot_count = 0
@@ -124,7 +127,7 @@ class MemberRunner:
                 self._apply_rules(epoch),
                 self._detect_failed_start(),
                 progress.follow_metrics(),
-                self._adapt_election_timeout(),
+                self._adapt_election_timeout(gate, process.pid),
                 self._check_received_databases(gate, report_tick),
                 self._scan_after_refusals(),
                 self._join_and_serve(gate, progress),
@@ -201,6 +204,7 @@ class MemberRunner:
                 # The watchdog resumes etcd after a late tick.
                 if not (gate.is_closed() and gate.is_alive()):
                     report_tick()
+                    self._ticked_at = self._runtime.get_time()
             except OSError as error:
                 return f"stopped etcd, because its history cannot be recorded: {error}"
             await asyncio.sleep(next_tick_at - self._runtime.get_time())
@@ -226,9 +230,17 @@ class MemberRunner:
         replica.set_phase(Phase.VOTER, "")
         return await progress.follow_status()
 
-    async def _adapt_election_timeout(self) -> str:
+    async def _adapt_election_timeout(self, gate: SnapshotGate, etcd_pid: int) -> str:
+        """Slow etcd's clock during an election on slow disks, or else restart it."""
         replica, config = self._replica, self._replica.config
         current_ms = self._election_timeout_ms
+
+        def may_resume() -> bool:
+            has_ticked = self._runtime.get_time() - self._ticked_at < TICK_TIMEOUT_S
+            return has_ticked and not gate.is_closed()
+
+        clock = ElectionClock(replica, etcd_pid, current_ms, may_resume)
+        self._runtime.spawn_task(clock.run())
         monitor = election_timeout.ElectionMonitor(
             config.election_timeout_ms, current_ms, config.replicas.index(config.own_replica)
         )
@@ -238,6 +250,8 @@ class MemberRunner:
             is_committing = self._runtime.get_time() - replica.committed_at < _COMMIT_RECENCY_S
             if is_committing and current_ms == config.election_timeout_ms:
                 continue  # Neither a longer nor a shorter timeout is needed.
+            if clock.is_trying:
+                continue
             text = await replica.group.fetch_metrics(config.name)
             if values := parse_metrics(text, *election_timeout.METRIC_NAMES):
                 reports = self._exchange.get_reports().values()

@@ -42,7 +42,7 @@ class Replica:
         self.exchange = StateExchange(config, disk.state_file, state, self._build_report)
         fingerprints = state.authority_fingerprints | group.authority_fingerprints
         self.exchange.state = replace(state, authority_fingerprints=fingerprints)
-        self.disk_monitor = DiskMonitor(config.name, group)
+        self.disk_monitor = DiskMonitor(config, group)
         directory = config.credentials_directory
         self.revocations = (
             Revocations(config, directory, disk.crl_path, group) if directory else None
@@ -195,5 +195,6 @@ class Replica:
             else None,
             is_revision_checked=self.is_revision_checked,
             write_duration_s=self.exchange.get_write_duration_s(),
+            last_write_duration_s=self.exchange.get_last_write_duration_s(),
             refused_snapshot_count=self.refused_snapshot_count,
         )

@@ -85,6 +85,8 @@ class PeerReport(msgspec.Struct, frozen=True):
 
     Unlike `fsync_samples_s`, it is known before an election.
     """
+    last_write_duration_s: float = 0.0
+    """That of its latest write, which shows a change sooner."""
     trusted_fingerprints: frozenset[str] = frozenset()
     """The journal authorities whose credentials get the secret of the epoch from the sender."""
     refused_snapshot_count: int = 0

@@ -9,7 +9,6 @@ from prometheus_client import CollectorRegistry
 from hearthline.replica.etcd_process import compute_batch_limits
 from hearthline.store.interface import ABSENT, PRESENT, Transaction
 from hearthline.store.witness.metrics import WitnessCollector
-from tests.support.expected_failures import expect_failure
 from tests.support.journal import ReplicaGroup, assert_recovered, start_router_load
 from tests.support.waiting import wait_for_result
 
@@ -44,9 +43,8 @@ async def test_leader_with_a_slow_disk_hands_over_unless_every_disk_is_slow(tmp_
         await assert_recovered(group, load)
 
 
-async def test_leader_is_elected_although_each_fsync_exceeds_the_election_timeout(
-    request, tmp_path
-):
+async def test_leader_is_elected_although_each_fsync_exceeds_the_election_timeout(tmp_path):
+    """K439."""
     with contextlib.closing(ReplicaGroup(tmp_path, 3, election_timeout_ms=125)) as group:
         group.enable_fsync_delays()
         await group.bootstrap()
@@ -55,7 +53,6 @@ async def test_leader_is_elected_although_each_fsync_exceeds_the_election_timeou
         group.set_fsync_delay(0.3, *group.names)
         group.kill(leader_name)
         assert (successor_name := await group.wait_for_leader()) != leader_name
-        request.applymarker(expect_failure("K439: the longer timeout needs a restart of etcd"))
         assert etcd_processes[successor_name].is_running()
 
 

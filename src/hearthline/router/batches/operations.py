@@ -149,7 +149,8 @@ class Operations:
                 store.delete_record(tenant, key),
             )
             if not any(data_key in each.list_data_keys() for each in [*queue, *later_queue]):
-                return await store.delete_data(tenant, data_key)
+                await store.delete_data(tenant, data_key)
+                return
         with contextlib.suppress(OutageError):
             await store.create_check(tenant, data_key, math.floor(time_s))
 

@@ -17,6 +17,8 @@ from pathlib import Path
 SYSTEM_CALLS = {"x86_64": (317, 74, 75), "aarch64": (277, 82, 83)}
 PR_SET_PDEATHSIG, PR_SET_NO_NEW_PRIVS = 1, 38
 SET_MODE_FILTER, FLAG_NEW_LISTENER, FLAG_CONTINUE = 1, 8, 1
+FLAG_WAIT_KILLABLE = 32
+"""As in a real fsync, only SIGKILL ends the wait. Before Linux 5.19, any signal restarts it."""
 NOTIF_RECV, NOTIF_SEND = 0xC0502100, 0xC0182101
 BPF_LOAD, BPF_JUMP_IF_EQUAL, BPF_RETURN = 0x20, 0x15, 0x06
 RET_ALLOW, RET_USER_NOTIF = 0x7FFF0000, 0x7FC00000
@@ -35,9 +37,10 @@ def install_filter() -> int:
     code = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *row) for row in rows))
     LIBC.prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0)
     program = struct.pack("HP", len(rows), ctypes.addressof(code))
-    if (listener := LIBC.syscall(seccomp, SET_MODE_FILTER, FLAG_NEW_LISTENER, program)) < 0:
-        raise OSError(ctypes.get_errno(), "seccomp refused the filter")
-    return int(listener)
+    for flags in (FLAG_NEW_LISTENER | FLAG_WAIT_KILLABLE, FLAG_NEW_LISTENER):
+        if (listener := LIBC.syscall(seccomp, SET_MODE_FILTER, flags, program)) >= 0:
+            return int(listener)
+    raise OSError(ctypes.get_errno(), "seccomp refused the filter")
 
 
 def continue_call(listener: int, call_id: bytes) -> None:

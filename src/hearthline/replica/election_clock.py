@@ -1,0 +1,92 @@
+"""Lengthens etcd's election timeout for one election, without a restart.
+
+etcd counts that timeout in ticks, and drops those that it misses. So an etcd that is suspended for
+most of the time waits long enough for a vote that takes a slow fsync. See journal/bugs/K439.md.
+"""
+
+import asyncio
+import contextlib
+import math
+import os
+import signal
+from collections.abc import Callable
+
+from hearthline.replica.replica import Replica
+from hearthline.replica.rules import count_majority
+from hearthline.store.etcd.maintenance import fetch_status
+
+_POLL_INTERVAL_S = 0.1
+_TIMEOUT_FSYNC_COUNT = 3
+"""The lengthened timeout. A vote takes one fsync, and each message can wait for a suspension."""
+_MAX_FSYNC_COUNT = 16
+"""The time for about three elections."""
+_RUN_S = 0.005
+
+
+class ElectionClock:
+    def __init__(
+        self, replica: Replica, etcd_pid: int, timeout_ms: int, may_resume: Callable[[], bool]
+    ) -> None:
+        """`may_resume` is False while another part of the supervisor may have suspended etcd."""
+        self._replica = replica
+        self._etcd_pid = etcd_pid
+        self._timeout_ms = timeout_ms
+        self._may_resume = may_resume
+        self._get_time = asyncio.get_running_loop().time
+        self._leaderless_since = math.inf
+
+    @property
+    def is_trying(self) -> bool:
+        """Whether the current election still has time to succeed in this way."""
+        elapsed_s = self._get_time() - self._leaderless_since
+        exchange = self._replica.exchange
+        durations_s = [each.last_write_duration_s for each in exchange.get_reports().values()]
+        fsync_s = max([exchange.get_last_write_duration_s(), *durations_s])
+        return 0 <= elapsed_s < _MAX_FSYNC_COUNT * fsync_s
+
+    async def run(self) -> None:
+        """Follow one etcd process until cancelled."""
+        replica = self._replica
+        tick_count = self._timeout_ms / replica.config.heartbeat_interval_ms
+        while True:
+            await asyncio.sleep(_POLL_INTERVAL_S)
+            if not replica.etcd_status or replica.etcd_status.leader:
+                self._leaderless_since = math.inf
+                continue
+            self._leaderless_since = min(self._leaderless_since, self._get_time())
+            # A leader sends no heartbeat during its own fsync, and needs answers just after it.
+            delay_s = (fsync_s := self._get_fsync_s()) + self._timeout_ms / 1000
+            if 1000 * fsync_s > self._timeout_ms and (
+                self._get_time() - self._leaderless_since > delay_s
+            ):
+                while self.is_trying and await self._has_no_leader():
+                    await asyncio.sleep(_RUN_S)
+                    await self._suspend_etcd(_TIMEOUT_FSYNC_COUNT * fsync_s / tick_count)
+
+    def _get_fsync_s(self) -> float:
+        """Return how long the votes of the fastest majority take, or 0 if too few answer.
+
+        A replica whose own disk is the only slow one keeps its timeout, and wins. As a follower it
+        would miss the heartbeats of a leader that needs it.
+        """
+        reports = self._replica.exchange.get_reports().values()
+        durations_s = [
+            0.0,
+            *sorted(each.last_write_duration_s for each in reports if not each.is_stale),
+        ]
+        index = count_majority(len(self._replica.config.replicas)) - 1
+        return durations_s[index] if index < len(durations_s) else 0.0
+
+    async def _has_no_leader(self) -> bool:
+        status = await fetch_status(self._replica.group.get_endpoint(self._replica.config.name))
+        return bool(status and not status.leader)
+
+    async def _suspend_etcd(self, duration_s: float) -> None:
+        if not self._may_resume():
+            return
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(self._etcd_pid, signal.SIGSTOP)
+            await asyncio.sleep(duration_s)
+            while not self._may_resume():
+                await asyncio.sleep(_POLL_INTERVAL_S)
+            os.kill(self._etcd_pid, signal.SIGCONT)
