@@ -13,14 +13,14 @@ from hearthline.claims.records import hash_idempotency_key
 from hearthline.journal.archive_position import ArchiveNotReadyError
 from hearthline.protocol.messages import Grant
 from hearthline.protocol.request_ids import parse_metro
-from hearthline.registry.routing import Route
+from hearthline.registry.routing import Route, Routing
 from hearthline.router.claims.voting import KeyAddress, Voting
 from hearthline.store import keys
 from hearthline.testbed.fake_engine.config import MODEL
 from hearthline.testbed.scenario import Journal
 from tests.support.expected_failures import check_setup, expect_failure
 from tests.support.journal_simulation import call_router
-from tests.support.simulation.forwarding import create_requests, submit_once
+from tests.support.simulation.forwarding import create_requests, set_routing, submit_once
 from tests.support.simulation.keys import REQUESTS, Fleet, keep_requests_in
 from tests.support.sweep.fleet import ENTRY_ROUTER
 from tests.support.sweep.fleet import Fleet as HttpFleet
@@ -125,6 +125,56 @@ def test_forged_list_of_voters_fails_no_key(fields):
         forge_homes(fleet, **fields)
         await asyncio.sleep(10)
         await fleet.submit_new(REQUESTS[:2])
+
+    fleet.run(run_steps)
+
+
+def test_forged_version_delays_no_change_of_voters():
+    """K810."""
+    fleet = Fleet(4, listed_count=3)
+
+    async def run_steps():
+        forge_homes(fleet, routing_version=99)
+        await fleet.set_weights(**dict.fromkeys(fleet.names, 1.0))
+        await asyncio.sleep(10)
+        assert (homes := fleet.get_homes()).sets[homes.version].metros == tuple(sorted(fleet.names))
+
+    fleet.run(run_steps)
+
+
+@expect_failure("K810: a metro cannot tell a forged set from that of a table which it has missed")
+def test_set_that_is_forged_during_a_change_of_the_table_fails_no_key():
+    fleet = Fleet(3)
+
+    async def run_steps():
+        await fleet.submit_new(REQUESTS[2:])  # A set without claims would be dropped at once.
+        routing = Routing(1, dict.fromkeys(fleet.names, 2.0))
+        change = asyncio.create_task(set_routing(fleet.cluster, routing))
+        sets = {98: HomeSet(("north",)), 99: HomeSet(tuple(sorted(fleet.names)))}
+        while not change.done():
+            forge_homes(fleet, sets=sets)
+            await asyncio.sleep(0.01)
+        await asyncio.sleep(5)
+        forge_homes(fleet, sets=sets)
+        await asyncio.sleep(10)
+        await fleet.kill("north")
+        await fleet.submit_new(REQUESTS[:2])
+
+    fleet.run(run_steps)
+
+
+def test_metro_that_has_missed_two_tables_keeps_the_voters_of_both():
+    fleet = Fleet(5, listed_count=3)
+
+    async def run_steps():
+        await fleet.submit_new()
+        await fleet.kill("west")
+        for name in ("south", "inland"):
+            await fleet.set_weights(**dict.fromkeys(("east", "north", "west", name), 1.0))
+        fleet.cluster.routers["west-router-0"].start()
+        await asyncio.sleep(20)
+        assert len(fleet.get_homes().sets) >= 3
+        assert fleet.get_homes("west").sets == fleet.get_homes().sets
 
     fleet.run(run_steps)
 

@@ -39,10 +39,7 @@ class ElectionClock:
     def is_trying(self) -> bool:
         """Whether the current election still has time to succeed in this way."""
         elapsed_s = self._get_time() - self._leaderless_since
-        exchange = self._replica.exchange
-        durations_s = [each.last_write_duration_s for each in exchange.get_reports().values()]
-        fsync_s = max([exchange.get_last_write_duration_s(), *durations_s])
-        return 0 <= elapsed_s < _MAX_FSYNC_COUNT * fsync_s
+        return 0 <= elapsed_s < _MAX_FSYNC_COUNT * self._list_fsync_times_s()[-1]
 
     async def run(self) -> None:
         """Follow one etcd process until cancelled."""
@@ -63,19 +60,20 @@ class ElectionClock:
                     await asyncio.sleep(_RUN_S)
                     await self._suspend_etcd(_TIMEOUT_FSYNC_COUNT * fsync_s / tick_count)
 
-    def _get_fsync_s(self) -> float:
-        """Return how long the votes of the fastest majority take, or 0 if too few answer.
+    def _list_fsync_times_s(self) -> list[float]:
+        exchange = self._replica.exchange
+        reports = (each for each in exchange.get_reports().values() if not each.is_stale)
+        own_time_s = exchange.get_last_write_duration_s()
+        return sorted([own_time_s, *(each.last_write_duration_s for each in reports)])
 
-        A replica whose own disk is the only slow one keeps its timeout, and wins. As a follower it
-        would miss the heartbeats of a leader that needs it.
+    def _get_fsync_s(self) -> float:
+        """Return how long the votes take for the candidate that gets them soonest, or 0.
+
+        If the slowest replica of a majority can win as it is, a suspension would only hinder it.
         """
-        reports = self._replica.exchange.get_reports().values()
-        durations_s = [
-            0.0,
-            *sorted(each.last_write_duration_s for each in reports if not each.is_stale),
-        ]
-        index = count_majority(len(self._replica.config.replicas)) - 1
-        return durations_s[index] if index < len(durations_s) else 0.0
+        times_s = self._list_fsync_times_s()
+        majority = count_majority(len(self._replica.config.replicas))
+        return times_s[majority - 2] if 2 <= majority <= len(times_s) else 0.0
 
     async def _has_no_leader(self) -> bool:
         status = await fetch_status(self._replica.group.get_endpoint(self._replica.config.name))

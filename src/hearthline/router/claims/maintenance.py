@@ -192,11 +192,14 @@ class ClaimMaintenance:
             await self._homes_copy.repair_homes()
             return None
         routing = self._get_routing()
-        if state and stored.routing_version > (routing.version if routing else 0):
-            return None  # The signed table must confirm the voters, since any metro can write them.
         homes, registry = stored, self._registry_log.current
+        if state and stored.routing_version > (routing.version if routing else 0):
+            # The signed table must confirm the voters, since any metro can write them.
+            if not await self._is_version_forged(stored.routing_version):
+                return None
+            homes = replace(stored, routing_version=0)
         if state:
-            homes = stored.keep_permanent_fields(state.homes, routing)
+            homes = homes.keep_permanent_fields(state.homes, routing)
             homes = keep_signed_settlements(homes, state.homes, registry)
         homes = homes.register_journal(self._metro, cluster_id)
         homes = homes.apply_routing(routing, [self._metro, *self._list_known_metros()])
@@ -212,6 +215,12 @@ class ClaimMaintenance:
         delay_s = self._runtime.add_jitter(_CONFLICT_DELAY_S)
         self._next_settlement_at = self._runtime.get_time() + delay_s
         return stored if is_usable else None
+
+    async def _is_version_forged(self, routing_version: int) -> bool:
+        """A correct metro takes the version from the log, so a later read of that has it too."""
+        await (log := self._registry_log).refresh()
+        routing = log.current.routing
+        return bool(routing and routing.version < routing_version and not log.position.is_disputed)
 
     async def _write_state(self, state: TableState, read: Result) -> Result:
         """Replace the state that `read` has, and return a new read."""
