@@ -23,4 +23,7 @@
 
 **Cost:** On a small fleet, such requests wait up to twice as long.
 
-**Failed attempts:** None was run for the open part. If such requests share a GPU, a third crash either fails the sound ones or does not count, which breaks the bound of three crashes.
+Crashes that another request is [proven to have caused](../crash-suspects.md#evidence-from-other-requests) no longer count, so this now needs two crashes without a known cause.
+
+**Failed attempts:** A prototype let such requests share a GPU, staggered as after one crash. It passed the expected failure. On two homes with 12 valid streams and one request that crashes engines at varying points, the last stream ended after 60 to 72 s instead of 103 to 122 s.
+But 15 of the 60 valid requests of five seeds got the final `engine_crashed`, against none. If a shared third crash did not count instead, P5's bound of three would not hold. A control request cannot help: it shows that an engine works, which it does between crashes in either case.

@@ -23,4 +23,4 @@ That is an expected failure in `tests/node/test_suspects.py::test_flex_request_t
 
 **Cost:** It still restarts three times. A third crash then fails it, even if another request caused that.
 
-**Failed attempts:** None.
+**Failed attempts:** A prototype never isolated flex work, as release 0.7.0. It passed the expected failure. A crashing request of another tenant then failed the valid flex request with the final `engine_crashed`. With isolation, that request was preempted once and completed. A restart of flex work costs less than a wrong final error.

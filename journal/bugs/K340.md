@@ -32,4 +32,6 @@ Each turns an explicit refusal into a silently changed answer, so none was kept.
 
 **Argument:** Ollama has no escape for its marker, and a changed text would be another prompt.
 
-**Expected failure:** None. Only a real Ollama with a vision model refuses the text, and the tests' Ollama has no projector.
+If the model has a GPU with another engine, the refused request moves there.
+
+**Expected failure:** `tests/node/test_ollama_cache.py::test_text_with_ollamas_image_marker_is_answered`, on a scripted server that refuses the marker as the real one did.

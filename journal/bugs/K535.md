@@ -1,28 +1,17 @@
-# K535: A long prefill on a slow engine counts as a stall
+# K535: A long prefill on a slow engine counted as a stall
 
-**Issue:** A long prompt can restart twice on each GPU whose engine is over four times slower than configured
-
-**Workaround:** Set `prefill_tokens_per_s`
-
-**Status:** partly fixed
-
-**Rank:** 2
+**Status:** fixed
 
 **Found by:** an independent model-run test. Release 0.7.0 has it too.
 
-**Symptom:** On two llama-servers on CPUs, at 30 to 80 tokens/s with the default `prefill_tokens_per_s` of 2,000, a prompt of 7,200 tokens got `attempts_exhausted` after 136 s.
-One of 3,900 tokens was in its fifth attempt after 130 s, also after eight short requests. Ollama took three attempts. With `prefill_tokens_per_s = 50`, llama-server took one.
+**Symptom:** On two llama-servers on CPUs, at 30 to 80 tokens/s with the default `prefill_tokens_per_s` of 2,000, a prompt of 7,200 tokens got `attempts_exhausted` after 136 s. One of 3,900 tokens was in its fifth attempt after 130 s, also after eight short requests.
 
-**Cause:** A call may be silent for `stall_timeout_s` and four times its predicted prefill. A stopped attempt gives the prediction no sample, and a completed one counts as about twice its prediction at most.
+**Cause:** A call could be silent for `stall_timeout_s` and four times its predicted prefill, although nothing had confirmed the prediction. llama-server reports progress only between batches of 2,048 tokens, and Ollama not at all.
 
-**Fix:** Each stalled prefill raises the GPU's factor fourfold, up to 64, until a comparable prompt is on time (`test_silent_prefill_of_a_slow_engine_ends_by_its_third_attempt`). The first attempts still stall, and five new GPUs still exhaust a request. After a stall, a real hang in a prefill is detected later.
+**Fix:** The factor is 64 until a prefill of at least 128 tokens has been on time. It is 4 afterwards, and grows fourfold with each stall. The router waits as long for the first event, up to 315 s.
 
-**Expected failure:** `tests/node/test_silent_calls.py::test_slow_prefill_that_reports_each_batch_is_no_stall`
+**Test:** `tests/node/test_silent_calls.py::test_slow_prefill_that_reports_each_batch_is_no_stall`, and the last two tests of that file. The real engines' case was not rerun.
 
-**Failed attempts:** The plan was to count reported progress as a sign of life, but each `prompt_progress` already restarts the timeout. The silence is within one batch:
-for 2,501 tokens, llama-server reported at 0, 2,048 and 2,501, and with `-b 256` after every 256. Its metrics also answer only between batches, and Ollama reports nothing.
-So during a batch a slow engine resembles a hung one. Other changes were rejected without being built:
+**Cost:** A hang in an agent's first prefills is noticed later: after 16 s instead of 10 s for 200 tokens, and after 138 s instead of 18 s for 4,000. A failing health check still ends it at the old time. An engine that is over 64 times slower than configured, or five minutes late, counts as hung, because both are silent.
 
-- A longer first timeout delays the detection of a hung engine.
-- A smaller batch covers only a managed llama-server, and its cost on a GPU could not be measured.
-- The engine's CPU time also rises if it hangs in a busy loop.
+**Failed attempts:** Counting reported progress as a sign of life: each `prompt_progress` already restarted the timeout. Raising the factor only after a stall still lost the first attempts on each GPU.

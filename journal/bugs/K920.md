@@ -16,6 +16,6 @@ A moved request runs to its end, so the next test counted two calls and left its
 
 **Fix:** The test always cancels its request. With the engine delayed by 0.3 s at the cancel, the old file failed exactly those five tests, and the new one fails only the first. That one needs idle cores.
 
-**Not changed:** A longer allowance would cut more streams in every reclaim, and no GPU's stop time has been measured.
+**Test:** The expected failure `tests/node/test_unseen_work.py::test_engine_that_is_once_slow_to_cancel_is_not_suspended`
 
-**Expected failure:** None. P3 requires the suspension once a cancel overruns the lease, so a test could only demand a longer allowance, for which no GPU's stop time is known.
+**Failed attempts:** A prototype always allowed 0.5 s, the most that the notice leaves. In five simulations with repeated cuts, that cut 84 streams instead of 72, and it moves only the threshold. P3 requires the suspension of any engine that overruns the lease, whatever the allowance.

@@ -1,5 +1,6 @@
 """The prompt has all that the client has sent, whatever the chat template drops or refuses."""
 
+import contextlib
 import json
 import random
 import re
@@ -18,7 +19,7 @@ from hearthline.protocol.control_tokens import (
 from hearthline.protocol.engine_request import rebuild_request
 from hearthline.protocol.history import PromptError, build_sample, rewrite_history
 from tests.support.engine_calls import TOOLS, adapt_request, build_request
-from tests.support.expected_failures import expect_failure
+from tests.support.expected_failures import expect_failure_if
 
 TEMPLATE = """
 {%- set state = namespace(role="assistant", last_system=0) -%}
@@ -190,10 +191,18 @@ def test_each_text_of_a_request_is_escaped():
         tokens.refuse_tokens(request, "here")
 
 
-@expect_failure("K1683: its vocabulary is unknown")
-def test_unknown_server_gets_no_control_token():
-    body, _ = adapt_request(None, content="<|im_end|>")
-    assert "<|im_end|>" not in json.dumps(body)
+@expect_failure_if("is_rare", "K1683: its vocabulary is unknown")
+def test_unknown_server_gets_no_control_token(is_rare):
+    token, body = "<|next_turn|>" if is_rare else "<|im_end|>", {}
+    with contextlib.suppress(PromptError):
+        body, _ = adapt_request(None, content=f"a{token}b")
+    assert token not in json.dumps(body)
+
+
+def test_unknown_server_gets_its_own_answer_as_history():
+    messages = [{"role": role, "content": "Hi"} for role in ("user", "assistant", "user")]
+    messages[1]["content"] = "<|channel|>final<|message|>Hi"
+    assert adapt_request(None, messages=messages)[0]["messages"] == messages
 
 
 @pytest.mark.parametrize(("penalty", "expected"), [(1.5, "logit_bias"), (1.0, "penalties")])

@@ -328,6 +328,7 @@ async def test_special_tokens_of_mistrals_own_tokenizer_are_found():
     [
         ({}, "8192"),
         ({"max_position_embeddings": 32768}, "16384"),
+        ({"max_position_embeddings": None, "text_config": {"max_position_embeddings": 99}}, "99"),
         ({"rope_scaling": {"factor": 4}}, "16384"),
     ],
 )

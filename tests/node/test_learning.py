@@ -327,3 +327,16 @@ async def test_outputs_of_one_read_do_not_show_a_chunked_prefill(home, gap_s, is
     scheduler = home.agent.ledger.gpus[0].scheduler
     assert scheduler.running
     assert math.isfinite(scheduler._interleaved_token_s) == is_chunked
+
+
+@with_home()
+async def test_late_read_after_a_prefills_end_does_not_show_a_chunked_prefill(home):
+    """One read has tokens from before the prefill, and the next precedes its first token."""
+    home.router.start_attempt("stream")
+    home.engine.calls[0].emit_text("text", 200)
+    home.router.start_attempt("prefill", prompt_tokens=4000, time_left_ms=10_000)
+    for delay_s in (0.3, 0.5):
+        await sleep(delay_s)
+        home.engine.calls[0].emit_text("text", 5)
+    home.engine.calls[1].emit_text()
+    assert home.agent.ledger.gpus[0].scheduler._interleaved_token_s == math.inf

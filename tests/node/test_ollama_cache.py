@@ -10,10 +10,11 @@ from tests.support.engine_calls import (
     build_request,
     create_engine_of_kind,
     encode_response,
+    run_request,
     serve_script,
     start_call,
 )
-from tests.support.expected_failures import expect_failure
+from tests.support.expected_failures import check_setup, expect_failure
 from tests.support.node import build_engine_config
 
 
@@ -92,3 +93,16 @@ async def test_request_that_is_cancelled_during_the_reset_is_not_sent():
 @expect_failure("K33: it offers no known way to reset its cache")
 def test_cache_of_an_unknown_server_is_reset_between_tenants():
     assert create_adapter(build_engine_config(kind=None)).build_cache_reset()
+
+
+@expect_failure("K340: Ollama has no escape for its marker")
+async def test_text_with_ollamas_image_marker_is_answered():
+    def build_response(request):
+        if "[img-0]" in json.dumps(request):
+            return encode_response(400, b'{"error": "invalid image index: 0"}')
+        return encode_response(200, b'{"done": true, "done_reason": "length"}\n')
+
+    check_setup(
+        (await run_request("ollama", build_response, content="[pic-0]")).finish, "an answer"
+    )
+    assert (await run_request("ollama", build_response, content="[img-0]")).finish

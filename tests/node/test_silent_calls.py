@@ -10,9 +10,15 @@ from hearthline.node.engine_record import EngineRecord
 from hearthline.node.engines.client import HttpEngine
 from hearthline.node.engines.connection import EngineConnection
 from hearthline.node.engines.structured.adapter import TemplateAdapter
-from hearthline.router.requests.stalls import STALL_TIMEOUT_S, TOOL_STALL_TIMEOUT_S
+from hearthline.protocol.messages import StopReason
+from hearthline.router.requests.stalls import (
+    STALL_TIMEOUT_S,
+    TOOL_STALL_TIMEOUT_S,
+    ProgressStatus,
+    StallDetector,
+)
 from tests.support.engine_calls import TOOLS, build_request, encode_stream
-from tests.support.expected_failures import expect_failure, expect_failure_if
+from tests.support.expected_failures import expect_failure
 from tests.support.node import build_engine_config, with_home
 
 PREFILL = {"choices": [], "prompt_progress": {"total": 31, "processed": 31}}
@@ -114,7 +120,7 @@ async def test_hung_request_with_tools_is_noticed_within_a_minute(home):
     assert not listener.handle_progress.called
 
 
-@expect_failure_if("has_default_batch_size", "K535: llama-server is silent during a batch")
+@pytest.mark.parametrize("has_default_batch_size", [False, True])
 @with_home(engine_keys={"prefill_tokens_per_s": 2000})
 async def test_slow_prefill_that_reports_each_batch_is_no_stall(home, has_default_batch_size):
     batch_tokens = 2048 if has_default_batch_size else 256
@@ -131,3 +137,24 @@ async def test_silent_prefill_of_a_slow_engine_ends_by_its_third_attempt(home):
         handle = home.router.start_attempt(prompt_tokens=PROMPT_TOKENS, time_left_ms=300_000)
         await sleep(PROMPT_TOKENS / TOKENS_PER_S)
     assert home.router.get_stop_reasons(handle) == []
+
+
+@with_home(engine_keys={"prefill_tokens_per_s": 2000})
+async def test_hung_prefill_is_noticed_sooner_once_a_prefill_has_been_on_time(home):
+    home.router.start_attempt("first", prompt_tokens=200)
+    await sleep(0.1)
+    home.engine.calls[0].emit_text()
+    home.engine.calls[0].finish({"prompt_tokens": 200, "completion_tokens": 1})
+    await sleep(1)
+    handle = home.router.start_attempt(prompt_tokens=PROMPT_TOKENS, time_left_ms=300_000)
+    await sleep(25)
+    assert home.router.get_stop_reasons(handle) == [StopReason.ENGINE_FAILED]
+
+
+@pytest.mark.parametrize(
+    ("predicted_s", "silent_s", "is_stalled"),
+    [(3.6, 200, False), (0.5, 125, True), (60, 400, True)],
+)
+def test_router_waits_as_long_for_a_slow_prefill_as_a_new_gpu(predicted_s, silent_s, is_stalled):
+    status = StallDetector(Mock(), 0.0, predicted_s).check_progress(0, silent_s)
+    assert (status is ProgressStatus.STALLED) == is_stalled

@@ -13,7 +13,7 @@ from hearthline.node.engines.health import HealthMonitor
 from hearthline.node.engines.ollama.adapter import OllamaAdapter
 from hearthline.node.status import _build_status
 from hearthline.protocol.messages import Priority, Pull, StopReason
-from tests.support.expected_failures import expect_failure
+from tests.support.expected_failures import expect_failure, expect_failure_if
 from tests.support.node import (
     FULL_WATTS,
     IDLE_WATTS,
@@ -437,3 +437,22 @@ async def test_partial_cut_spares_the_stream_of_an_unknown_server_that_fits(home
         call.cancel()
     await sleep(5)
     assert not home.engine.signals
+
+
+@expect_failure_if("is_slow", "K920: the cancel overruns the lease")
+@with_home(gpu_count=2)
+async def test_engine_that_is_once_slow_to_cancel_is_not_suspended(home, is_slow):
+    watched = WatchedHome(home.runtime)
+    watched.panel, watched.engine.record = home.panel, home.agent.ledger.gpus[0].calls._record
+    watched.engine.fetch_active_count = AsyncMock(
+        side_effect=lambda _: len(home.engine.get_open_calls())
+    )
+    await sleep(home.agent.lease._leases[-1][0] - home.runtime.get_time())  # Both ask together.
+    watched.start_watchdog()
+    await sleep(1)
+    home.engine.cancel_delay_s = 0.45 if is_slow else 0.05
+    home.router.start_attempt()
+    home.engine.calls[0].emit_text()
+    await sleep(1)
+    await watched.set_budget(0, 5)
+    assert not watched.engine.signals

@@ -218,9 +218,16 @@ def inflate_marked_prompt(request):
         inflate_customers_prompt(request)
 
 
-@expect_failure_if("is_on_one_home", "K221: the other homes' samples lack the rare requests")
-def test_rare_requests_that_fail_any_homes_recount_quarantine_none(monkeypatch, is_on_one_home):
-    """6 of 86 requests are anomalous. The test selects their homes, which placement samples."""
+@pytest.mark.parametrize(
+    "home_indexes",
+    [
+        (0, 1, 2),
+        (1, 0, 0, 0),
+        pytest.param((0, 0, 0), marks=expect_failure("K221: no other home has had such a request")),
+    ],
+)
+def test_rare_requests_that_fail_any_homes_recount_quarantine_none(monkeypatch, home_indexes):
+    """Each of those homes gets two anomalous requests, after 80 others in the fleet."""
     monkeypatch.setattr("hearthline.router.audit.evidence.is_plain_request", lambda request: True)
     metros = (Metro(METRO, nodes=4, routers=1),)
     cluster = create_cluster(audits=True, tenants=TENANTS, metros=metros)
@@ -240,8 +247,8 @@ def test_rare_requests_that_fail_any_homes_recount_quarantine_none(monkeypatch, 
         await asyncio.sleep(5)
         for index in range(40):
             await submit_to_home(index % 4, "plain")
-        for index in range(3):
-            await submit_to_home(0 if is_on_one_home else index, "anomalous")
+        for index in home_indexes:
+            await submit_to_home(index, "anomalous")
 
     run_script(cluster, submit_requests)
     assert not server.router.auditor.quarantines.by_home

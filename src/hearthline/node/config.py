@@ -77,8 +77,8 @@ class EngineConfig(Config, frozen=True, omit_defaults=True, kw_only=True):
     prefill_tokens_per_s: _Rate = 2000.0
     """The first estimate of the prefill rate. Lower it on a CPU.
 
-    The agent learns the real rate. A prefill that is over four times slower than its estimate can
-    count as a stall.
+    The agent learns the real rate. A prefill that is over 64 times slower than this estimate
+    counts as a stall.
     """
     decode_tokens_per_s: _Rate = 60.0
     """The first estimate of the decode rate."""

@@ -1,6 +1,7 @@
 """A bound on a request's pixels. An engine decodes each image whole, into about 8 bytes a pixel."""
 
 import base64
+import math
 import struct
 from collections.abc import Iterator
 from string import ascii_letters, digits
@@ -27,11 +28,19 @@ def check_image_sizes(request: dict[str, Any]) -> None:
         for part in message["content"] if isinstance(message.get("content"), list) else ():
             match part:
                 case {"image_url": {"url": url}}:
-                    pixel_count += _count_pixels(_decode_url(url))
+                    pixel_count += abs(math.prod(read_image_size(url)))
     if pixel_count > MAX_PIXEL_COUNT:
         raise create_invalid_request_error(
             f"the images have {pixel_count} pixels, expected at most {MAX_PIXEL_COUNT}"
         )
+
+
+def read_image_size(url: str) -> tuple[int, ...]:
+    """Return (0, 0) for a truncated header. Raise `RequestError` if the size cannot be read."""
+    try:
+        return _read_size(_decode_url(url))
+    except struct.error:
+        return 0, 0
 
 
 def _decode_url(url: str) -> bytes:
@@ -42,15 +51,6 @@ def _decode_url(url: str) -> bytes:
     text = url.partition(",")[2].partition("=")[0]
     data = text.encode().translate(None, _NON_BASE64_BYTES)
     return base64.b64decode(data + b"A" * (-len(data) % 4))
-
-
-def _count_pixels(image: bytes) -> int:
-    """Return 0 for a truncated header. Raise `RequestError` if the size cannot be read."""
-    try:
-        width, height = _read_size(image)
-    except struct.error:
-        return 0
-    return abs(width * height)
 
 
 def _read_size(image: bytes) -> tuple[int, ...]:

@@ -107,3 +107,6 @@ LEARNING_RATE = 0.05
 """Weight of one sample in a GPU's learned errors and delays, and the drift of its learned rates."""
 CACHE_SIZE_DRIFT = 0.02
 """The bounds on a cache's learned size widen by this fraction of the tokens added to it."""
+
+MAX_PREFILL_STALL_FACTOR = 64.0
+"""A silent prefill may take this many times its prediction, until the GPU's speed is known."""

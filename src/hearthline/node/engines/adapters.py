@@ -1,4 +1,4 @@
-"""Selects the adapter of each kind of engine, and defines the two that need little code."""
+"""Selects the adapter of each kind of engine, and defines those that need little code."""
 
 import contextlib
 import sys
@@ -9,12 +9,41 @@ from hearthline.node.engines.generic import (
     CacheSettings,
     EngineAdapter,
     EngineCommand,
+    StreamDecoder,
 )
 from hearthline.node.engines.llama.server import LlamaServerAdapter
 from hearthline.node.engines.ollama.adapter import OllamaAdapter
 from hearthline.node.engines.vllm import VllmAdapter
 from hearthline.node.http import parse_endpoint
+from hearthline.node.interfaces import JsonObject
 from hearthline.protocol.capabilities import Capability
+from hearthline.protocol.control_tokens import ControlTokens
+
+_TURN_TOKENS = ControlTokens(
+    (
+        *("<|im_start|>", "<|im_end|>"),  # Qwen, and others with ChatML
+        *("<|start_header_id|>", "<|end_header_id|>", "<|eot_id|>", "<|eom_id|>"),  # Llama 3
+        *("<|header_start|>", "<|header_end|>", "<|eot|>"),  # Llama 4
+        *("<|start|>", "<|end|>", "<|message|>", "<|channel|>"),  # gpt-oss
+        *("<|system|>", "<|user|>", "<|assistant|>", "<|observation|>"),  # GLM and Phi
+        *("<start_of_turn>", "<end_of_turn>", "<|turn>", "<turn|>"),  # Gemma
+        *("[INST]", "[/INST]", "[SYSTEM_PROMPT]", "[TOOL_RESULTS]"),  # Mistral
+        *("<\uff5cUser\uff5c>", "<\uff5cAssistant\uff5c>"),  # DeepSeek
+    )
+)
+
+
+class UnknownServerAdapter(EngineAdapter):
+    """Adapts a server that does not publish its vocabulary."""
+
+    def adapt_request(self, request: JsonObject) -> tuple[JsonObject, StreamDecoder]:
+        """Refuse the common models' turn tokens, except in answers, which the server has sent."""
+        messages = [
+            message | {"content": None} if message["role"] == "assistant" else message
+            for message in request["messages"]
+        ]
+        _TURN_TOKENS.refuse_tokens(request | {"messages": messages}, "to this engine")
+        return super().adapt_request(request)
 
 
 class FakeEngineAdapter(EngineAdapter):
@@ -39,7 +68,7 @@ class FakeEngineAdapter(EngineAdapter):
         return await self._has_model_owner("testbed")
 
 
-class SglangAdapter(EngineAdapter):
+class SglangAdapter(UnknownServerAdapter):
     """Adapts SGLang, which the agent recognizes but the node does not start."""
 
     default_capabilities = frozenset({Capability.STOP})
@@ -65,7 +94,7 @@ _DETECTED_TYPES = (*_ADAPTER_TYPES.values(), SglangAdapter)
 
 
 def create_adapter(config: EngineConfig) -> EngineAdapter:
-    return _ADAPTER_TYPES[config.kind](config) if config.kind else EngineAdapter(config)
+    return _ADAPTER_TYPES[config.kind](config) if config.kind else UnknownServerAdapter(config)
 
 
 async def detect_adapter(config: EngineConfig) -> EngineAdapter:

@@ -15,6 +15,7 @@ from hearthline.node.engines.generic import (
     create_refusal,
 )
 from hearthline.node.engines.health import HealthMonitor
+from hearthline.node.engines.structured.adapter import list_media_parts
 from hearthline.node.interfaces import EngineCall, EngineListener, HealthHandler, JsonObject
 from hearthline.node.time_budget import HIDDEN_WORK_TIMEOUT_S, STOP_TIMEOUT_S
 from hearthline.protocol.capabilities import Capability, list_required_capabilities
@@ -93,8 +94,9 @@ class _Call:
         self._task: asyncio.Task[None] | None = None
         """Prepares the request or validates the answer. The call closes after it."""
         self._has_closed = False
-        self.fallback_body: bytes | None = None
-        """Sent again without `max_tokens` if the engine refuses it."""
+        self.has_default_limit = False
+        """Whether the request is sent again without `max_tokens` if the engine refuses it."""
+        self._omits_limit = self._has_repeated_media = False
         self._hidden_output_since = math.inf
         self._is_retrying = False
         self._body = body
@@ -190,7 +192,7 @@ class _Call:
         self._start_task(self.validate_answer, deliver_result)
 
     def handle_failure(self, reason: StopReason, message: str) -> None:
-        if reason in _REFUSAL_REASONS and self.fallback_body and not self.is_cancelled:
+        if self._plan_retry(reason, message):
             self._is_retrying = True
             self.connection.cancel()
             return
@@ -210,12 +212,25 @@ class _Call:
             self._is_connection_closed.set()
         elif self._task:
             self._has_closed = True
-        elif self._is_retrying and self.fallback_body and not self.is_cancelled:
-            request, self.fallback_body = decode_granted_request(self.fallback_body), None
-            del request["max_tokens"]
+        elif self._is_retrying and not self.is_cancelled:
+            request, self._is_retrying = decode_granted_request(self._body), False
+            if self._omits_limit:
+                del request["max_tokens"]
             self._engine.send_request(request, self)
         else:
             self._release_slot()
+
+    def _plan_retry(self, reason: StopReason, message: str) -> bool:
+        """Return whether the request is sent again after this failure, once for each cause."""
+        if self.has_output or self.is_cancelled:
+            return False
+        if reason in _REFUSAL_REASONS and self.has_default_limit and not self._omits_limit:
+            self._omits_limit = True
+            return True
+        if self._has_repeated_media or message != self._engine.health.adapter.media_miss_message:
+            return False
+        self._has_repeated_media = bool(list_media_parts(decode_granted_request(self._body)))
+        return self._has_repeated_media
 
     def _start_task(
         self, run: Callable[[], Awaitable[None]], handle_end: Callable[[EngineError | None], None]
@@ -241,7 +256,7 @@ class _Call:
         """Return whether the listener takes the output."""
         self.silent_check_count, self._hidden_output_since = 0, math.inf
         if not self.has_output:
-            self.has_output, self.fallback_body = True, None
+            self.has_output = True
             self._engine.publish_hidden_work()
             if self.is_provisional:
                 self.mark_provisional()
@@ -340,7 +355,7 @@ class HttpEngine:
             # vLLM refuses the router's default limit if the context ends the answer earlier.
             default_limit = compute_logprob_token_limit(request.get("top_logprobs", 0))
             if request.get("logprobs") and request.get("max_tokens") == default_limit:
-                call.fallback_body = body
+                call.has_default_limit = True
             self.send_request(request, call)
         self._schedule_silence_check()
         return call

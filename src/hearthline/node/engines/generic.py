@@ -146,6 +146,8 @@ class EngineAdapter:
     """Whether a request with `tools` may be silent for long, as if the engine buffered a call."""
     defers_cancel: ClassVar[bool] = False
     """Whether the engine finishes a cancelled prefill, so that only its output shows the end."""
+    media_miss_message: ClassVar[str | None] = None
+    """The error for media that the engine wrongly took to be cached. A repeat then succeeds."""
 
     def __init__(self, config: EngineConfig) -> None:
         self._config = config

@@ -10,6 +10,7 @@ from typing import Annotated, Literal
 import msgspec
 from msgspec.structs import replace
 
+from hearthline.node.config import EngineConfig
 from hearthline.node.engines.chunks import EngineError, TextDelta, decode_chunk
 from hearthline.node.engines.gauge import fetch_samples
 from hearthline.node.engines.generic import (
@@ -23,6 +24,7 @@ from hearthline.node.engines.generic import (
     OpenAiStreamDecoder,
     PreparedCall,
     StreamDecoder,
+    normalize_seed,
 )
 from hearthline.node.engines.structured.adapter import (
     PROMPT_FIELDS,
@@ -35,6 +37,12 @@ from hearthline.node.engines.structured.adapter import (
 from hearthline.node.engines.structured.filters import create_violation
 from hearthline.node.engines.structured.plan import AnswerPlan
 from hearthline.node.engines.structured.syntaxes import HARMONY, list_markers
+from hearthline.node.engines.vllm_media import (
+    MAX_UNCOUNTED_IMAGES,
+    ImageTokens,
+    add_media_ids,
+    list_images,
+)
 from hearthline.node.interfaces import JsonObject
 from hearthline.protocol.capabilities import Capability
 
@@ -58,8 +66,10 @@ _TEMPLATE_FIELDS = (
 
 
 class _ModelSettings(msgspec.Struct):
-    max_position_embeddings: int
+    max_position_embeddings: int | None = None
     rope_scaling: object = None
+    text_config: "_ModelSettings | None" = None
+    """The language model's settings, in a model with media."""
 
 
 class _TextChoice(msgspec.Struct, gc=False):
@@ -163,7 +173,12 @@ class VllmAdapter(TemplateAdapter):
     notation = "lark"
     text_field = "prompt"
     reasoning_key = "reasoning"
+    media_miss_message = "Internal server error"
     _engine_context_tokens: float = math.inf
+
+    def __init__(self, config: EngineConfig) -> None:
+        super().__init__(config)
+        self._image_tokens = ImageTokens(self._count_part_tokens)
 
     def build_command(self, cache: CacheSettings = DEFAULT_CACHE) -> EngineCommand:
         config, (slots, context_tokens) = self._config, self.configured_limits
@@ -208,6 +223,24 @@ class VllmAdapter(TemplateAdapter):
             _MAX_VOCABULARY_SIZE
         )
         return EngineLimits(slots, context_tokens)
+
+    def needs_preparation(self, request: JsonObject) -> bool:
+        has_many_images = len(list_images(request)) > MAX_UNCOUNTED_IMAGES
+        return has_many_images or super().needs_preparation(request)
+
+    async def prepare_call(self, request: JsonObject) -> PreparedCall:
+        add_media_ids(request)
+        await self._image_tokens.check_images(request, self._get_context_tokens())
+        if super().needs_preparation(request):
+            return await super().prepare_call(request)
+        return PreparedCall(*self.adapt_request(request))
+
+    async def _count_part_tokens(self, parts: list[JsonObject]) -> int:
+        body = self._build_template_body({"messages": [{"role": "user", "content": parts}]})
+        return len((await self._query_engine("/tokenize", Tokens, body)).tokens)
+
+    def _get_context_tokens(self) -> int:
+        return int(min(self._engine_context_tokens, self.configured_limits.context_tokens))
 
     def _needs_own_parser(self, request: JsonObject) -> bool:
         """vLLM separates reasoning only if its owner has chosen a parser."""
@@ -347,8 +380,8 @@ class VllmAdapter(TemplateAdapter):
             return self._build_media_call(request, plan)
         body, _ = self._build_call(request, needs_usage)
         body = {name: value for name, value in body.items() if name not in PROMPT_FIELDS}
-        context_tokens = min(self._engine_context_tokens, self.configured_limits.context_tokens)
-        max_tokens = min(body.get("max_tokens", math.inf), context_tokens - len(prompt.value))
+        free_tokens = self._get_context_tokens() - len(prompt.value)
+        max_tokens = min(body.get("max_tokens", math.inf), free_tokens)
         markers = list_markers((plan.call_syntax, self._profile.reasoning_tags))
         body |= {
             "prompt": prompt.value,
@@ -370,6 +403,9 @@ class VllmAdapter(TemplateAdapter):
     def _build_call(
         self, request: JsonObject, needs_usage: bool
     ) -> tuple[JsonObject, StreamDecoder]:
+        add_media_ids(request)
+        if request.get("seed") == -1:  # For vLLM, that is no seed.
+            normalize_seed(request)
         body, decoder = EngineAdapter.adapt_request(self, request)
         if needs_usage:
             body["stream_options"] = body["stream_options"] | {"continuous_usage_stats": True}
@@ -410,6 +446,7 @@ def _limit_context(context_tokens: int, model_directory: Path) -> int:
     with contextlib.suppress(OSError, ValueError):
         content = (model_directory / "config.json").read_bytes()
         settings = msgspec.json.decode(content, type=_ModelSettings)
-        if not settings.rope_scaling:
+        settings = settings.text_config or settings
+        if settings.max_position_embeddings and not settings.rope_scaling:
             return min(context_tokens, settings.max_position_embeddings)
     return context_tokens

@@ -17,7 +17,7 @@ _SUSPENSION_S = 2.0
 _MAX_RECOVERY_AGE_S = 3600.0
 _UNHEALTHY_STALL_TIMEOUT_S = 2.0
 _PREFILL_STALL_FACTOR = 4.0
-_MAX_PREFILL_STALL_FACTOR = 64.0
+_MIN_CALIBRATION_TOKENS = 256
 _MIN_DECODE_SAMPLE_TOKENS = 16
 _MIN_ANSWER_TOKENS = 2048
 """The KV cache that an answer reserves, until twice its length exceeds this."""
@@ -44,10 +44,10 @@ class Gpu:
         self.started_count = self.completed_count = 0
         self._stall_model = PrefillModel(config)
         """Gets the samples of the scheduler's model, but its slowdowns never expire."""
-        self._stall_factor = _PREFILL_STALL_FACTOR
-        """Grows with each stalled prefill, because the engine may only be slower than predicted."""
-        self._stalled_tokens = 0
-        """The prompt of the latest stalled prefill."""
+        self._stall_factor = parameters.MAX_PREFILL_STALL_FACTOR
+        """High until a prefill is on time, and after a stall: the engine may only be slow."""
+        self._stalled_tokens = _MIN_CALIBRATION_TOKENS
+        """The prompt of the latest stalled prefill. One of half its size can lower the factor."""
         self._failed_request_ids: set[str] = set()
         self._suspended_until = 0.0
         self._has_crashed = False
@@ -204,7 +204,7 @@ class Gpu:
 
     def record_stall(self, job: Job) -> None:
         if self.is_healthy and job is self.scheduler.running:
-            self._stall_factor = min(4 * self._stall_factor, _MAX_PREFILL_STALL_FACTOR)
+            self._stall_factor = min(4 * self._stall_factor, parameters.MAX_PREFILL_STALL_FACTOR)
             self._stalled_tokens = job.prompt_tokens
 
     def learn_decode(self, job: Job, completion_tokens: int) -> None:

@@ -59,6 +59,8 @@ class PrefillScheduler:
         """The mean time that the engine needs to drop a cancelled prefill."""
         self._interleaved_token_s = math.inf
         """A stream's time per token during a prefill, if the engine prefills in chunks."""
+        self._interleaved_job: Job | None = None
+        """The first stream with two reads during the running prefill. A third is the proof."""
 
     def expire_slowdowns(self, now: float) -> None:
         """Forget old slowdowns, unless jobs are queued, which keep their admission's estimates."""
@@ -179,6 +181,9 @@ class PrefillScheduler:
             if self._interleaved_token_s == math.inf:
                 if now - previous.at < _SAME_READ_S:
                     return
+                if self._interleaved_job is not job:
+                    self._interleaved_job = self._interleaved_job or job
+                    return
                 self._interleaved_token_s = max(token_s, self._cancel_s)
             change_s = parameters.LEARNING_RATE * (token_s - self._interleaved_token_s)
             self._interleaved_token_s += change_s
@@ -213,7 +218,7 @@ class PrefillScheduler:
 
     def _end_prefill(self, now: float) -> None:
         self.read_clock(now)
-        self.running = None
+        self.running = self._interleaved_job = None
         self.finished_prefill_s += now - self._started_at
 
     def _try_insert(self, job: Job, factor: float, now: float) -> float | None:

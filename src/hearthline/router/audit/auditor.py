@@ -45,11 +45,11 @@ _SAMPLE_INTERVAL_S = 4.0
 """The mean time between two recounts for one GPU."""
 _MAX_SAMPLE_BYTES = 64 << 10
 _MAX_CONCURRENT_SAMPLES = 4
-_SAMPLE_WINDOW = 8
-_ANOMALY_LIMIT = 6
-"""The number of anomalies among the last `_SAMPLE_WINDOW` samples that counts as a failure."""
-_MAX_CONTROL_ANOMALY_SHARE = 1 / 8
-"""A tenant with more anomalies on other homes provokes them, so its samples prove nothing."""
+_SAMPLE_RULES = ((6, 8, 1 / 64), (14, 16, 1 / 8))
+"""A GPU fails with this many anomalies in this many samples, if their tenants have at most this
+share of anomalies on other homes. Chance then gives a failure once in over 10 ** 9 samples.
+"""
+_SAMPLE_WINDOW = max(count for _, count, _ in _SAMPLE_RULES)
 _CONTROL_HOME_COUNT = 8
 _MIN_FAILED_CONTROLS = 2
 
@@ -369,19 +369,24 @@ class Auditor:
             self._sample_count -= 1
         audit.samples = (*audit.samples[1 - _SAMPLE_WINDOW :], (tenant, bool(anomaly)))
         if anomaly:
-            tenants = [name for name, is_anomalous in audit.samples if is_anomalous]
-            # One tenant can provoke anomalies from an honest home, so its samples never suffice.
-            is_conclusive = (
-                len(tenants) >= _ANOMALY_LIMIT
-                and sum(self._has_clean_controls(audit, name) for name in set(tenants)) > 1
-            )
-            sample_count = len(audit.samples)
-            failure = f"{len(tenants)} of {sample_count} samples failed; the last {anomaly}"
+            anomaly_count = sum(is_anomalous for _, is_anomalous in audit.samples)
+            is_conclusive = any(self._breaks_rule(audit, *rule) for rule in _SAMPLE_RULES)
+            failure = f"{anomaly_count} of {len(audit.samples)} samples failed; the last {anomaly}"
             details = {"node": audit.gpu.node.node_id, "tenant": tenant, "reason": failure}
             _logger.warning("a sampled completion failed its audit", extra=details)
             self._start_examination(audit, failure if is_conclusive else None)
 
-    def _has_clean_controls(self, audit: _GpuAudit, tenant: str) -> bool:
+    def _breaks_rule(
+        self, audit: _GpuAudit, anomaly_count: int, sample_count: int, max_share: float
+    ) -> bool:
+        """One tenant can provoke anomalies from an honest home, so its samples never suffice."""
+        tenants = [name for name, is_anomalous in audit.samples[-sample_count:] if is_anomalous]
+        return (
+            len(tenants) >= anomaly_count
+            and sum(self._has_clean_controls(audit, name, max_share) for name in set(tenants)) > 1
+        )
+
+    def _has_clean_controls(self, audit: _GpuAudit, tenant: str, max_share: float) -> bool:
         """Return whether other homes serve `tenant` without such anomalies.
 
         Canaries cannot show that a template or a sampling setting causes the anomalies.
@@ -393,7 +398,7 @@ class Auditor:
             for name, is_anomalous in other.samples
             if name == tenant
         ]
-        return bool(results) and sum(results) <= _MAX_CONTROL_ANOMALY_SHARE * len(results)
+        return bool(results) and sum(results) <= max_share * len(results)
 
 
 def _is_same_agent(previous: Gpu, gpu: Gpu) -> bool:

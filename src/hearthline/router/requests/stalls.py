@@ -4,7 +4,7 @@ import enum
 import math
 
 from hearthline.protocol.messages import MAX_TOOL_SILENCE_S
-from hearthline.protocol.parameters import TARGET_FIRST_TOKEN_S
+from hearthline.protocol.parameters import MAX_PREFILL_STALL_FACTOR, TARGET_FIRST_TOKEN_S
 from hearthline.router.fleet.node_link import NodeLink
 
 STALL_TIMEOUT_S = 120.0
@@ -34,6 +34,7 @@ class StallDetector:
         "_event_count",
         "_granted_at",
         "_node",
+        "_prefill_timeout_s",
         "_progress_at",
         "_suspect_at",
         "_suspect_delay_s",
@@ -49,6 +50,9 @@ class StallDetector:
         self._node = node
         self._event_count = 0
         self._progress_at = predicted_at if predicted_at < math.inf else now
+        prefill_timeout_s = MAX_PREFILL_STALL_FACTOR * (self._progress_at - now)
+        self._prefill_timeout_s = min(prefill_timeout_s, TOOL_STALL_TIMEOUT_S)
+        """The node may wait this long for a long prefill on an engine whose speed is unknown."""
         self._due_at = predicted_at
         self._suspect_delay_s = 2 * (predicted_at - now) + _SUSPECT_LATENESS_S
         self._suspect_at = now + self._suspect_delay_s
@@ -76,7 +80,8 @@ class StallDetector:
         if event_count > self._event_count:
             self._event_count, self._progress_at = event_count, now
         elif now - self._progress_at > STALL_TIMEOUT_S:
-            if now - self._progress_at > TOOL_STALL_TIMEOUT_S or not has_tools:
+            timeout_s = 0.0 if event_count else self._prefill_timeout_s
+            if now - self._progress_at > (TOOL_STALL_TIMEOUT_S if has_tools else timeout_s):
                 return ProgressStatus.STALLED
         elif not event_count and now - self._due_at > _PROBE_LATENESS_S:
             self._node.send_ping(now)
