@@ -54,7 +54,8 @@ class MemberProcess:
             return self._etcd
         await self.stop_etcd()
         async with contextlib.AsyncExitStack() as stack:
-            metrics_url = config.format_url(stack.enter_context(reserve_address()))
+            # With TLS, etcd would require 127.0.0.1 in this replica's certificate.
+            metrics_url = f"http://{stack.enter_context(reserve_address())}"
             named_flags: dict[str, object] = {
                 "election-timeout": election_timeout_ms,
                 "listen-metrics-urls": metrics_url,

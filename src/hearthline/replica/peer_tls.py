@@ -51,7 +51,7 @@ def create_private_credential(config: SupervisorConfig) -> tuple[bytes, bytes]:
     if config.credentials_directory:
         own = read_certificate(config.credentials_directory)
         subject, serial_number = own.subject, own.serial_number
-    names = x509.SubjectAlternativeName({*_list_own_names(config), _convert_host("127.0.0.1")})
+    names = x509.SubjectAlternativeName(_list_own_names(config))
     return _sign_certificate(subject, key, names, key, subject, serial_number), encode_key(key)
 
 

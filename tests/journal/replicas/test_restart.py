@@ -1,11 +1,15 @@
 """A restart loads the database once, and its checks block no other replica."""
 
 import asyncio
+import contextlib
 
+from hearthline.config import load_config
+from hearthline.replica.config import SupervisorConfig
+from hearthline.replica.credentials import issue_journal_credentials
 from hearthline.replica.disk_monitor import parse_metrics
 from hearthline.replica.group import Group
 from hearthline.store.etcd.maintenance import commit_barrier
-from tests.support.journal import assert_recovered
+from tests.support.journal import ReplicaGroup, assert_recovered
 from tests.support.waiting import wait_for_result
 
 HASH_COUNT_METRIC = "etcd_mvcc_hash_rev_duration_seconds_count"
@@ -57,3 +61,16 @@ async def test_replicas_that_start_together_restart_no_etcd(start_group):
     group, load = await start_group()
     group.kill(*group.names)
     assert await restart_replicas(group, load, *group.names) == [1, 1, 1]
+
+
+async def test_replica_restarts_with_a_certificate_that_lacks_127_0_0_1(tmp_path):
+    """K2232."""
+    with contextlib.closing(ReplicaGroup(tmp_path, 1, has_tls=True)) as group:
+        issue_journal_credentials(tmp_path, tmp_path / "replica", "a", "denver", ["127.0.0.2"])
+        path = group.config_path
+        path.write_text(path.read_text().replace("127.0.0.1", "127.0.0.2"))
+        group.config = load_config(path, SupervisorConfig)
+        await group.bootstrap()
+        group.kill("a")
+        group.start("a")
+        await group.wait_for_voters()
