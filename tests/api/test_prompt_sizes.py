@@ -4,6 +4,7 @@ import asyncio
 import itertools
 import json
 import random
+from unittest.mock import Mock
 
 import pytest
 from tokenizers import Tokenizer, models, pre_tokenizers
@@ -13,6 +14,7 @@ from hearthline.registry.models import Model
 from hearthline.router.api.responses.prompt_sizes import list_start_indexes, select_messages
 from hearthline.router.requests.token_counter import TokenCounter
 from tests.support.api import MODEL
+from tests.support.expected_failures import expect_failure
 from tests.support.sdk import expect_error
 
 CONTEXT_TOKENS = 1600
@@ -227,3 +229,28 @@ async def test_count_is_that_of_the_prompt_which_a_home_builds(sdk, model_direct
     assert await count_tokens(sdk, "cat <end>") == 5
     roles = "system", "user", "system", "user"
     assert await count_tokens(sdk, [{"role": role, "content": role} for role in roles]) == 7
+
+
+@pytest.mark.parametrize(
+    "evidence",
+    [
+        "completion",
+        "overflow",
+        pytest.param(None, marks=expect_failure("K2123: no engine has counted such an image yet")),
+    ],
+)
+async def test_truncation_allows_for_large_images(sdk, service, catalogue, evidence):
+    image_tokens, context_tokens = 1130, 8192
+    catalogue.set_entries({MODEL: Model(context_tokens=context_tokens)})
+    turn = [{"role": "user", "content": [IMAGE]}, {"role": "assistant", "content": "It is dark."}]
+    items = [*turn * 8, {"role": "user", "content": "Thanks."}]
+    await send_truncated(sdk, service, turn[:1] if evidence == "completion" else items)
+    submission = service.submissions[-1]
+    work = Mock(info=Mock(tenant=submission.tenant, model=MODEL), prompt=submission.prompt)
+    if evidence == "completion":
+        catalogue.media_sizes.record_count(work, image_tokens + 10)
+    elif evidence == "overflow":
+        catalogue.media_sizes.record_overflow(work, context_tokens)
+    await send_truncated(sdk, service, items, max_output_tokens=16)
+    image_count = service.submissions[-1].prompt.features.media_count
+    assert context_tokens / 4 < image_count * image_tokens < context_tokens

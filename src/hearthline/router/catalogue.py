@@ -10,6 +10,7 @@ from hearthline.protocol.normalization import Sampling
 from hearthline.registry.models import Model
 from hearthline.router import failures
 from hearthline.router.fleet.fleet import Fleet
+from hearthline.router.placement.media_sizes import MediaSizes
 
 _CLAIMED_MODEL = Model()
 
@@ -35,6 +36,7 @@ class Catalogue:
         """Returns the claims of homes in the metros to which this router forwards."""
         self.is_complete: Callable[[], bool] = lambda: True
         """Returns False while an unknown model may be a new one."""
+        self.media_sizes = MediaSizes()
         self._fleet = fleet
 
     def set_entries(self, entries: Mapping[str, Model]) -> None:

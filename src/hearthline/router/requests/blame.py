@@ -49,6 +49,8 @@ class Blame:
     def __init__(self, fleet: Fleet, admission: AdmissionControl) -> None:
         self.completion_observers: list[Callable[[Attempt, Work, Completed], None]] = []
         """Callbacks that get each completed attempt, with the counts that its node claimed."""
+        self.observe_overflow: Callable[[Work, int], None] = lambda work, context_tokens: None
+        """Gets each request that a node has found too long for its context."""
         self.start_control: Callable[[Gpu], None] = lambda gpu: None
         """Sends a GPU a harmless request, whose completion shows that its engine works."""
         self.crash_causes = CrashCauses()
@@ -316,6 +318,8 @@ class Blame:
         context_tokens = max(gpu.info.context_tokens for gpu in node.gpus)
         pool = self._fleet.get_pool(demand.model)
         is_overflow = loss.cause is LossCause.CONTEXT_OVERFLOW
+        if is_overflow:
+            self.observe_overflow(work, context_tokens)
         required = work.prompt.features.capabilities
         pool_context_tokens = pool.get_max_context_tokens(required, demand.may_spill) if pool else 0
         max_context_tokens = max(work.context_tokens, pool_context_tokens)

@@ -59,6 +59,11 @@ class Capacity:
         self.auditor = Auditor(
             runtime, fleet, membership, self.catalogue, examiner, quarantines, storage.peers
         )
+        media_sizes = self.catalogue.media_sizes
+        self.blame.observe_overflow = media_sizes.record_overflow
+        self.blame.completion_observers.append(
+            lambda _, work, result: media_sizes.record_count(work, result.counts.prompt_tokens)
+        )
         self.blame.start_control = examiner.start_control
         self.blame.completion_observers.append(self.auditor.sample_completion)
         copier = PrefixCopier(metro, runtime, fleet, self.counters)

@@ -2,7 +2,6 @@
 
 import asyncio
 import itertools
-import math
 from collections.abc import Iterator
 
 import msgspec
@@ -16,7 +15,7 @@ from hearthline.router.api.errors import TOKENIZER_UNAVAILABLE
 from hearthline.router.api.parsing import ParsedRequest, build_engine_request
 from hearthline.router.api.responses.tools import JsonObject
 from hearthline.router.catalogue import Catalogue
-from hearthline.router.placement.prompts import build_prompt, estimate_text_tokens
+from hearthline.router.placement.prompts import MEDIA_TOKENS, build_prompt, estimate_text_tokens
 from hearthline.router.requests.recount import count_marker_tokens
 from hearthline.router.requests.token_counter import TokenCounter
 
@@ -29,8 +28,8 @@ _STEP_COUNT = 4
 _ANSWER_SHARE = 1 / 8
 """The share of the context left for the answer to a request without `max_output_tokens`."""
 _MAX_ANSWER_SHARE = 1 / 2
-_MIN_ESTIMATE_RATIO, _MAX_ESTIMATE_RATIO = 0.7, 3.0
-"""The range of the estimate over the true count, for most text. See journal/prompt-estimates.md."""
+_MAX_ESTIMATE_RATIO = 3.0
+"""The highest estimate over the true count, for most text. See journal/prompt-estimates.md."""
 
 
 class PromptSizes:
@@ -92,7 +91,9 @@ class PromptSizes:
             return True  # A token has at least one byte.
         count = await _count_prompt(self._truncation_counter, call, model, request)
         if isinstance(count, str):
-            count = math.ceil(prompt.token_count / _MIN_ESTIMATE_RATIO) + marker_tokens
+            name = self._catalogue.resolve_alias(request["model"])
+            count = self._catalogue.media_sizes.estimate_max_tokens(call.tenant, name, prompt)
+            count += marker_tokens
         return count <= limit
 
 
@@ -102,7 +103,7 @@ def list_start_indexes(messages: list[JsonObject], step_tokens: float) -> Iterat
     All but the last stay the same as the conversation grows, so its prefix stays cached.
     A tool's result is never separated from its call.
     """
-    sizes = (estimate_text_tokens(msgspec.json.encode(each).decode()) for each in messages)
+    sizes = map(_estimate_message_tokens, messages)
     next_offset, last_index, can_start = step_tokens, 0, _find_possible_starts(messages)
     for index, offset in enumerate(itertools.accumulate(sizes, initial=0)):
         if index < len(messages) and can_start[index]:
@@ -111,6 +112,13 @@ def list_start_indexes(messages: list[JsonObject], step_tokens: float) -> Iterat
                 next_offset = offset + step_tokens
                 yield index
     yield last_index
+
+
+def _estimate_message_tokens(message: JsonObject) -> int:
+    """A small image has more tokens than its encoding would have as text."""
+    parts = content if isinstance(content := message.get("content"), list) else ()
+    media_tokens = MEDIA_TOKENS * sum(part.get("type") != "text" for part in parts)
+    return media_tokens + estimate_text_tokens(msgspec.json.encode(message).decode())
 
 
 def _find_possible_starts(messages: list[JsonObject]) -> list[bool]:
