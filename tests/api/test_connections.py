@@ -82,8 +82,8 @@ async def test_silent_stream_gets_comments_that_the_sdk_ignores(http, sdk, servi
 async def test_wait_for_the_first_token_outlasts_a_gateways_30_s_idle_timeout(
     http, service, monkeypatch
 ):
-    # After a write, the first comment can take two intervals.
-    assert 2 * event_stream.KEEP_ALIVE_INTERVAL_S < 30
+    # After a write, the first comment can take two intervals, and the timers can be late (K2262).
+    assert 2 * event_stream.KEEP_ALIVE_INTERVAL_S + 1 < 10
     monkeypatch.setattr(event_stream, "KEEP_ALIVE_INTERVAL_S", 0.01)
     service.events = service.events[-1:]
     service.is_finished.clear()

@@ -19,7 +19,8 @@ from hearthline.router.requests.token_estimates import estimate_output_tokens
 from hearthline.runtime import Runtime
 from hearthline.standby.table import SlotWriter
 
-KEEP_ALIVE_INTERVAL_S = 5.0
+KEEP_ALIVE_INTERVAL_S = 4.0
+"""A silence lasts up to two intervals, and must stay below 10 s although timers are late."""
 
 _KEEP_ALIVE = b": keep-alive\n\n"
 _STREAM_HEADERS = {
