@@ -56,6 +56,9 @@ These runs alternated on an otherwise idle VM, with seeds 9601 to 9603 and 10 ho
 That VM's cores are much faster than those of [the other runs of the router](router-cpu.md), which served 309 to 382 a second. `site-loss` lost its majority, because a replica returned too slowly on pinned cores ([K1970](bugs/K1970.md)).
 Its invalid run also had four duplicate generations, which were not examined.
 
+Three alternating runs of `assistants.toml` at 1.2x, with seeds 9701 to 9703, were valid and had no violation. Release 0.9.0 had 99.68, 99.68 and 99.74% clean, and af15c574 had 99.77, 99.65 and 99.66%.
+The served first token's p99 rose from 685-691 ms to 702-708 ms, and a request cost a router 7.3 to 7.6 ms in both.
+
 One run of `soak-short.toml --scale 1 --documents 300000`, at 65e7503e on 32 cores, had 95.38% of 141,159 streams clean until second 516. Intervals without a server's fault had 99 to 99.5%.
 A restarted replica took 43 to 79 s to vote again ([K1970](bugs/K1970.md)), so the scenario's partition fell into the replicas' rolling restart. That and the last kill of all replicas failed about 4,650 calls, and the first stream came 18.4 s after that kill.
 The run was cut off before its checker had finished, so it has no verdict on the promises.

@@ -18,11 +18,10 @@
 | `test_stalled_router_starts_no_request_late` | 1 of 12 seeds of 0.9.0 had a late start. That was not traced |
 | `test_crashing_requests_fail_alone_and_their_tenant_is_stopped` | [K661](K661.md) |
 | `test_long_prompts_are_accepted_while_links_turn_gray` | 4 of 32 runs had one refusal ([K86](K86.md)) |
-| `test_flex_requests_that_reservations_would_delay_past_their_deadline_are_refused` | In up to 4 of 16 runs, four accepted requests missed their deadline, against a limit of three. 0.9.0 had none in 12 |
 | `test_retries_take_no_slots_from_first_attempts` | At one commit its shares differed by 2.1 and 2.6 points, against a limit of 2 |
 | `test_restored_journal_serves_no_older_outcome_while_the_object_store_is_down` | At one commit the deleted request got `request_deleted`, which is true, instead of `archive_unavailable` |
 
-**Fix:** Six tests no longer depend on their draws.
+**Fix:** Seven tests no longer depend on their draws.
 
 | Test | Change |
 |---|---|
@@ -30,6 +29,7 @@
 | `test_only_the_deferral_keeps_a_refusal_from_being_billed` | It cuts off the router that first creates the record |
 | `test_creation_that_was_never_sent_is_refused_and_stores_nothing` | It takes the earliest run, and not that of the first home |
 | `test_random_faults_expose_a_write_by_an_ended_session` | It tries up to 1,000 seeds, of which about one in 80 finds the planted bug |
+| `test_only_a_long_prompt_interrupts_flex_work_for_a_faster_gpu` | Its one run failed for a third of the draws. It now needs 3 of 16 runs, against none without the fix |
 | The expected failures of [K51](K51.md) and [K1043](K1043.md) | They try seeds until one fails |
 
 **Failed attempts:** The tests of K661 and K86 were changed to bound the refusals of 8 and 12 runs, and the test of the ended session to delay the sweep. An independent model-run review found all three weaker, so they were restored.

@@ -1,6 +1,6 @@
 # K1562: Late refusals and late starts in published runs
 
-**Status:** partly fixed
+**Status:** open, and not reproduced
 
 **Rank:** 3
 
@@ -14,4 +14,4 @@
 
 **Test:** None for the 503s, which have shown only under a whole metro's load.
 
-**Failed attempts:** None.
+**Failed attempts:** Six runs of `assistants.toml` at 1.2 times the peak on an idle VM, three of 0.9.0 and three of af15c574, had no violation in 344,000 requests. The run that showed them had shared its disk with another run.

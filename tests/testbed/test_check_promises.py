@@ -118,11 +118,11 @@ def cancel_request(run, cancelled_at=10.5):
 
 
 def erase_undelivered_text_in_a_restore(run):
-    run.record["faults"] = [{"kind": "data_loss", "targets": ["a"], "start": 25, "end": 26}]
+    run.record["faults"] = [{"kind": "data_loss", "targets": ["a"], "start": 15, "end": 16}]
     request = run.record["requests"][0]
     request["fields"] = {"store": False}
-    request["calls"].append(run.fetch | {"start": 30, "end": 31, "outcome": "", "text": ""})
-    request["calls"][-1].update(status=410, error_code="request_deleted")
+    request["calls"][0].update(outcome="no_capacity", usage=None)
+    run.fetch.update(status=410, error_code="request_deleted", outcome="", text="")
 
 
 def lose_archive_after_a_router_fault(run):

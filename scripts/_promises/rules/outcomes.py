@@ -47,7 +47,15 @@ def check_retention(verdicts, evidence, request):
     deleted_at = min((call.start for call in request.list_calls("delete")), default=math.inf)
     for call in calls:
         is_erased = call.error_code == "request_deleted"
-        if is_erased and call.end < deleted_at and request.fields.get("store") is False:
+        is_unstored = request.fields.get("store") is False
+        if (
+            is_unstored
+            and call.status == 410
+            and has_recovered_since_delivery(evidence, request, call)
+        ):
+            continue
+        has_expired = call.end - finished_at >= evidence.record.retention_s
+        if is_erased and is_unstored and call.end < deleted_at and not has_expired:
             # A delivery needs a call that was still open when the request finished.
             readers = [other for other in calls if other.start + UNSTORED_MINIMUM_S <= call.end]
             closed_at = max((other.end for other in readers), default=0)
@@ -65,8 +73,16 @@ def check_retention(verdicts, evidence, request):
             is_due = age_s >= evidence.record.retention_s - CLOCK_STEP_S * len(outages)
             verdicts.check_rule("P2 no early expiry", is_due, label, f"{age_s=:.1f}")
         else:
-            is_kept = call.status not in (404, 410) or (is_erased and call.end > deleted_at)
+            may_be_erased = call.end > deleted_at or (is_unstored and has_expired)
+            is_kept = call.status not in (404, 410) or (is_erased and may_be_erased)
             verdicts.check_rule("P1 not lost", is_kept, label, call.error_code)
+
+
+def has_recovered_since_delivery(evidence, request, call):
+    """A recovery drops `store: false` text. Its client must have had it by then."""
+    delivered_at = min((each.end for each in request.list_completions()), default=math.inf)
+    recoveries = evidence.list_faults("", delivered_at, call.end, ["data_loss"])
+    return any(fault.start > delivered_at for fault in recoveries)
 
 
 def sum_overlaps(faults, start, end):
