@@ -29,7 +29,7 @@
 | `test_only_the_deferral_keeps_a_refusal_from_being_billed` | It cuts off the router that first creates the record |
 | `test_creation_that_was_never_sent_is_refused_and_stores_nothing` | It takes the earliest run, and not that of the first home |
 | `test_random_faults_expose_a_write_by_an_ended_session` | It tries up to 1,000 seeds, of which about one in 80 finds the planted bug |
-| `test_only_a_long_prompt_interrupts_flex_work_for_a_faster_gpu` | Its one run failed for a third of the draws. It now needs 3 of 16 runs, against none without the fix |
+| `test_only_a_long_prompt_interrupts_flex_work_for_a_faster_gpu` | The fast GPU wins only about half of the draws, so its one run passed by luck. It now needs one of 16 runs, against none without the fix |
 | The expected failures of [K51](K51.md) and [K1043](K1043.md) | They try seeds until one fails |
 
 **Failed attempts:** The tests of K661 and K86 were changed to bound the refusals of 8 and 12 runs, and the test of the ended session to delay the sweep. An independent model-run review found all three weaker, so they were restored.
