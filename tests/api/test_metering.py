@@ -91,6 +91,16 @@ async def test_only_a_submitted_request_has_free_time(clocks, is_submitted):
     assert call.is_over_body_budget != is_submitted
 
 
+async def test_bursts_of_several_tenants_do_not_fill_the_core(clocks):
+    """K2291."""
+    for _ in range(10):
+        for tenant in "abcd":
+            if not (call := clocks.create_call(tenant)).is_over_body_budget:
+                call.charge_time(0.05)
+                clocks.cpu_s += 0.05
+    assert clocks.cpu_s < 0.5
+
+
 async def test_debt_is_capped_and_heavy_tenants_share_one_budget(clocks):
     clocks.create_call("first").charge_time(1000)
     assert clocks.accounts.get_account("first").bodies.available_at == MAX_DEBT_S

@@ -25,6 +25,7 @@ MAX_DEBT_S = 3.0
 """The longest that a tenant waits or is refused for the CPU time that it has used."""
 
 _TIMER_INTERVAL_S = 0.004
+_MIN_LONG_STEP_S = 0.02
 
 
 class ReadSlots:
@@ -135,7 +136,10 @@ class CpuBudget:
 
 
 class RefusingCpuBudget(CpuBudget):
-    """A budget whose calls are refused instead of queued, so `backlogged` has those in debt."""
+    """A budget whose calls are refused instead of queued, so `backlogged` has those in debt.
+
+    It also has those with a recent long step, or several tenants' bursts would fill the core.
+    """
 
     __slots__ = ()
 
@@ -143,7 +147,7 @@ class RefusingCpuBudget(CpuBudget):
         if backlogged := self._backlogged:
             backlogged -= {each for each in backlogged if each.available_at + each._burst_s < now}
         super().charge_time(cost_s, now)
-        if self.available_at > now:
+        if self.available_at > now or cost_s > _MIN_LONG_STEP_S:
             backlogged.add(self)
 
 

@@ -1,5 +1,6 @@
 """Validation of a request's body, headers and query string."""
 
+import gc
 import zlib
 from collections.abc import Mapping
 from typing import Annotated, Any, TypeVar
@@ -88,16 +89,13 @@ def parse_query(query: bytes, query_type: type[_T]) -> _T:
 def decode_body(body: bytes) -> dict[str, Any]:
     """Decode a JSON object that is within `MAX_NESTING_DEPTH`."""
     fields = decode_object(body)
-    containers: list[Any] = [fields]
+    values: list[Any] = [fields]
     for _ in range(MAX_NESTING_DEPTH):
-        containers = [
-            value
-            for container in containers
-            for value in (container.values() if type(container) is dict else container)
-            if type(value) in (dict, list)
-        ]
-        if not containers:
+        # The members of one level's arrays and objects. A loop in Python takes ten times as long.
+        if not (values := gc.get_referents(*values)):
             return fields
+    if {dict, list}.isdisjoint(map(type, values)):
+        return fields
     message = f"The request body is nested more than {MAX_NESTING_DEPTH} levels deep."
     raise create_invalid_request_error(message, code="invalid_json")
 

@@ -36,11 +36,12 @@ def validate_head(data: bytes) -> httptools.HttpRequestParser:
 
 def parse_target(target: bytes) -> tuple[str, bytes]:
     """Return the decoded path and the query. The path is empty if `target` is not a valid URL."""
+    target, _, query = target.partition(b"#")[0].partition(b"?")  # The parser is slow for a query.
     try:
         url = httptools.parse_url(target)
     except httptools.HttpParserInvalidURLError:
         return "", b""
-    return unquote((url.path or b"/").decode("latin-1")), url.query or b""
+    return unquote((url.path or b"/").decode("latin-1")), query
 
 
 class RequestHead:
