@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import random
+import socket
 
 import pytest
 
@@ -10,6 +11,7 @@ from hearthline.router.api.connection_limit import ConnectionLimit
 from tests.support.api import API_KEY, MAX_CONNECTION_COUNT, OTHER_API_KEY
 from tests.support.api_calls import encode_head, encode_post, read_status
 from tests.support.expected_failures import expect_failure
+from tests.support.waiting import wait_for_result
 
 
 async def start_calls(send_bytes, service, call_count, key=API_KEY):
@@ -106,3 +108,25 @@ async def test_new_connection_outlasts_a_flood_of_silent_ones(port, flood_host):
             writer.write(encode_post())
             status_line = await reader.readline()
     assert status_line.startswith(b"HTTP/1.1 200")
+
+
+@expect_failure("K1905: one iteration of the event loop parses the heads of all connections")
+async def test_flood_of_long_heads_takes_several_iterations(port, api_server, monkeypatch):
+    head_counts, check_head = [0], api_server.gate.check_head
+
+    def count_head(head):
+        head_counts[-1] += 1
+        return check_head(head)
+
+    monkeypatch.setattr(api_server.gate, "check_head", count_head)
+    with contextlib.ExitStack() as stack:
+        clients = []
+        for _ in range(MAX_CONNECTION_COUNT // 2):
+            clients.append(stack.enter_context(socket.create_connection(("127.0.0.1", port))))
+            await wait_for_result(lambda: len(api_server.list_connections()) == len(clients), 0.001)
+        for client in clients:
+            client.sendall(encode_head(f"A: {'a' * 15_000}", line="GET /v1/models"))
+        while sum(head_counts) < len(clients):
+            head_counts.append(0)
+            await asyncio.sleep(0)
+    assert max(head_counts) <= len(clients) // 4

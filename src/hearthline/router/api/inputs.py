@@ -91,7 +91,7 @@ def decode_body(body: bytes) -> dict[str, Any]:
     fields = decode_object(body)
     values: list[Any] = [fields]
     for _ in range(MAX_NESTING_DEPTH):
-        # The members of one level's arrays and objects. A loop in Python takes ten times as long.
+        # The members of one level's arrays and objects. A loop in Python takes far longer.
         if not (values := gc.get_referents(*values)):
             return fields
     if {dict, list}.isdisjoint(map(type, values)):
