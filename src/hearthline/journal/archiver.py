@@ -26,6 +26,7 @@ from hearthline.archive.segments import Location, Segment, parse_expiry_s, plan_
 from hearthline.billing.bills import Payment
 from hearthline.billing.usage import LOST_STATUS
 from hearthline.journal.archive_position import ArchivePosition, JournalView, read_journal_view
+from hearthline.journal.bill_recovery import list_open_bills, plan_restoration
 from hearthline.journal.config import Retention
 from hearthline.journal.expiry import ExpiringKeys, encode_expiry, get_archived_key
 from hearthline.journal.metro_names import read_first_name
@@ -48,6 +49,7 @@ from hearthline.protocol.request_ids import parse_creation_time
 from hearthline.runtime import Runtime
 from hearthline.store import keys
 from hearthline.store.interface import Result, Store, StoreUnavailableError, Transaction
+from hearthline.store.scans import PAGE_SIZE
 from hearthline.store.values import Stored, decode_value, encode_value
 
 MAX_ENTRY_REQUESTS = 5000
@@ -254,6 +256,9 @@ class _Pass:
         await self._save_position(next_number=self._number + 1)
         while self._position.indexed_number < self._number:
             await self._index_entries()
+        await self._save_position(stale_revision=min(self._position.stale_revision, self._revision))
+        if is_recovery:
+            await self._restore_bills(fence.time_s, view.time_s)
         self._view = await read_journal_view(self)
         await self._save_position(
             cluster_id=view.cluster_id,
@@ -261,10 +266,27 @@ class _Pass:
             archived_journal_s=min(self._position.archived_journal_s, view.time_s),
             index_due_s=0.0,
             time_offset_s=fence.time_s - self._view.time_s,
-            stale_revision=min(self._position.stale_revision, self._revision),
             recovered_revision=self._revision if is_recovery else 0,
             recovered_at=fence.written_at if is_recovery else 0.0,
         )
+
+    async def _restore_bills(self, archive_time_s: float, time_s: float) -> None:
+        """Write the open bills of the lost journal. Both arguments name the same moment."""
+
+        async def read_update(number: int) -> tuple[BillUpdate, float]:
+            if not (entry := await self._archive.log.read_entry(number)).journal_update:
+                return BillUpdate(), 0.0
+            update = decode_object(f"log entry {number}", entry.journal_update, JournalUpdate)
+            return update.bills, time_s - update.time_s - (archive_time_s - entry.time_s)
+
+        bills = list((await list_open_bills(read_update, self._number, time_s)).items())
+        for start in range(0, len(bills), PAGE_SIZE):
+            page, stale_revision = (
+                dict(bills[start : start + PAGE_SIZE]),
+                self._position.stale_revision,
+            )
+            update = await plan_restoration(self, page, stale_revision, time_s)
+            await self._save_position(*list_update_writes(update, f"{self._number}-{start}"))
 
     @property
     def _number(self) -> int:

@@ -1,0 +1,21 @@
+# K2192: The loss of a journal lost its open bills
+
+**Status:** partly fixed
+
+**Rank:** 2
+
+**Issue:** After the loss of a journal, an answer that had been unread for over about eight minutes of traffic is free, and may have no usage record
+
+**Found by:** `scripts/check-promises archive`, seed 31
+
+**Symptom:** A stream's router was killed with its receipt, and 50 s later all replicas lost their disks. Two later fetches returned the text from the archive, and no usage was exported.
+
+**Cause:** A bill waits in the journal for a delivery, or for 30 s after a closed stream. A recovery dropped every such bill, and a delivery without a bill is free.
+
+**Fix:** The log has each change of a bill. A recovery reads its last 256 entries, and writes the bills that were still open to the new journal.
+
+**Why it remains:** A bill can stay open for a day, which is 40,000 entries. Archived outcomes give 503 until the recovery ends, so it cannot read them all. A scan in the background would have to keep the deliveries that arrive meanwhile.
+
+**Failed attempts:** None for the rest.
+
+**Test:** `tests/simulator/test_recovered_bills.py`
