@@ -24,4 +24,5 @@
 
 **Cost:** As for K139. An ambiguous recursive schema can still make sampling slow.
 
-**Failed attempts:** None.
+**Failed attempts:** A prototype multiplied the alternatives of one type along each path of a schema, and allowed any JSON beyond 64 parses. On llama-server, the 14 brackets then took 0.9 s instead of over 25 s.
+But a string whose `pattern` has 1,000 alternatives still took 8.6 s for 14 tokens, without any recursion. And the unambiguous schema became inexact too, so it would lose its streaming and its deeper levels' grammar. It was not kept.
