@@ -146,8 +146,8 @@ Two earlier runs with the journal's pause were at their full goodput after 1 and
 
 ### What stands in the way
 
-- **A paused router needs 6 s to recover, not 3,** in three runs of that load. It refuses about 16,000 waiting calls and retries in 3 s. Iterations of over 0.3 s probably end the run of refusals, so that the retry delays start again at 0.8 s.
-  One run before [K1901](bugs/K1901.md) to [K1904](bugs/K1904.md) were fixed had half of its goodput after 2 s. Continuing the run across such iterations has not been measured.
+- **A paused router needs 2 to 6 s to recover, against a goal of 3.** It refuses about 16,000 waiting calls and retries in 3 s. Three runs of that load took 6 s. Three later ones, on four cores, had 130 requests/s on time after 2, 4 and 2 s.
+  The guess was that iterations of over 0.3 s end the run of refusals, so that the retry delays start again. Continuing the run across them took 8, 6 and 3 s in alternating runs, and was not kept.
 - **Two extreme floods delay a light tenant more than before** ([K1905](bugs/K1905.md)).
 - **Busy replies miss 150 ms.** 1.4% of them were slower in the third row. Besides those lookups, they are failed searches, mostly of small tenants, which get three rounds ([K59](bugs/K59.md)). A router at 0.95 of its core needs 200 to 400 ms for those.
 - **The limit follows the lag, and the lag follows the admissions.** In the first second at ten times the peak, a fifth of the replies took over 150 ms, and 360 keyed calls got 503. Streams that are costly for a router make it overshoot for about 2 s.

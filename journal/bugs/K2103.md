@@ -10,8 +10,10 @@
 
 **Cause:** Shares and reserves count slots and prefill time, but a home also declines for lack of KV cache.
 
-**Fix:** If another tenant has asked the home within five minutes, a tenant's further request on a GPU must leave one slot's part of the cache.
+**Fix:** A tenant's further request on a GPU must leave one slot's part of the cache.
 
-**Test:** `tests/node/test_engine_sizes.py::test_tenant_leaves_a_recent_tenant_one_slots_kv_cache`
+**Test:** `tests/node/test_engine_sizes.py::test_tenant_leaves_the_others_one_slots_kv_cache`
 
-**Cost:** A tenant with several long prompts on one GPU loses that part, an eighth with 8 slots. A tenant that is new to the homes can still be refused until one of those streams ends.
+**Cost:** A tenant with several long prompts on one GPU loses that part, an eighth with 8 slots.
+
+**Failed attempts:** Leaving that part only after another tenant had asked. The second tenant then got 429 for 14 of 40 chats, until the first long streams ended.

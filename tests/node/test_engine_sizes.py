@@ -200,15 +200,14 @@ async def test_small_request_passes_a_moved_one_that_waits_for_a_large_stream(ho
     assert isinstance(home.router.reserve(1000), Pull)
 
 
-@pytest.mark.parametrize(("other_age_s", "expected_type"), [(10, Decline), (400, Pull)])
 @with_home(engine_keys=SMALL_CACHE)
-async def test_tenant_leaves_a_recent_tenant_one_slots_kv_cache(home, other_age_s, expected_type):
+async def test_tenant_leaves_the_others_one_slots_kv_cache(home):
     """K2103."""
-    home.router.reserve(200, tenant_key=2)
-    await sleep(other_age_s)
     assert isinstance(home.router.reserve(7000, tenant_key=1), Pull)
-    assert isinstance(home.router.reserve(7000, tenant_key=1), expected_type)
-    assert isinstance(home.router.reserve(7000, tenant_key=3), Pull) == (expected_type is Decline)
+    assert isinstance(home.router.reserve(7000, tenant_key=1), Decline)
+    assert isinstance(home.router.reserve(6000, tenant_key=1), Pull)
+    assert isinstance(home.router.reserve(200, tenant_key=1), Decline)
+    assert isinstance(home.router.reserve(200, tenant_key=2), Pull)
 
 
 @with_home(engine_keys=SMALL_CACHE)

@@ -43,8 +43,6 @@ LATE_GRANT_S = 35.0
 _GRANT_TOLERANCE_S = 0.1
 """A rejection costs the router about this long, so a smaller overrun is accepted."""
 _GRANT_DELAY_LIFETIME_S = 60.0
-_TENANT_LIFETIME_S = 300.0
-"""How long after a tenant's reservation the other tenants leave KV cache for it."""
 _MOVE_LIFETIME_S = 1.0
 """How long a moved request that lacks KV cache keeps its turn. Its router asks again sooner."""
 
@@ -86,8 +84,6 @@ class SlotLedger:
         """The delay and the time of each link's latest grant for waiting work."""
         self._waiting_moves: dict[Gpu, tuple[Job, float]] = {}
         """Each GPU's largest moved request that lacks KV cache, and when that record expires."""
-        self._latest_tenants: dict[int, float] = {}
-        """When each of the last two tenants has sent a reservation, by `Reserve.tenant_key`."""
 
     def get_allowed_slots(self, now: float) -> list[int]:
         """Return each GPU's limit, given the interactive work of the other GPUs."""
@@ -129,8 +125,6 @@ class SlotLedger:
         gpu, job = self.gpus[message.gpu_index], _create_job(message, now)
         gpu.estimate_job(job)
         gpu.follow_long_prefill(job)
-        if not job.is_flex:
-            self._record_tenant(job.tenant_key, now)
         reservation = Reservation(route, gpu, message, job, now + message.queue_ms / 1000)
         self._expire_holds(now)
         if pull := self._try_pull(reservation, now):
@@ -237,7 +231,7 @@ class SlotLedger:
         if _is_waiting_work(reservation):
             if self._awaits_late_grant(reservation, now):
                 return None
-        elif self._delays_waiting_move(gpu, job, now) or self._excludes_tenants(gpu, job, now):
+        elif self._delays_waiting_move(gpu, job, now) or self._excludes_tenants(gpu, job):
             return None
         if message.max_backlog_ms is not None:
             backlog_s = gpu.scheduler.predict_backlog_s(now, includes_holds=True) + job.prefill_s
@@ -269,27 +263,14 @@ class SlotLedger:
         jobs = [*gpu.jobs, *(hold.job for hold in self._holds if hold.gpu is gpu)]
         return [job for job in jobs if not job.is_flex]
 
-    def _record_tenant(self, tenant_key: int, now: float) -> None:
-        tenants = self._latest_tenants
-        tenants.pop(tenant_key, None)
-        tenants[tenant_key] = now
-        if len(tenants) > 2:
-            del tenants[next(iter(tenants))]
-
-    def _excludes_tenants(self, gpu: Gpu, job: Job, now: float) -> bool:
+    def _excludes_tenants(self, gpu: Gpu, job: Job) -> bool:
         """Return whether a further `job` of a tenant would leave others a slot without KV cache.
 
         Routers share only slots among the tenants.
         """
         others = self._list_interactive_jobs(gpu)
-        return (
-            any(each.tenant_key == job.tenant_key for each in others)
-            and not gpu.has_memory([job, *others], keeps_slot=True)
-            and any(
-                tenant_key != job.tenant_key and now < seen_at + _TENANT_LIFETIME_S
-                for tenant_key, seen_at in self._latest_tenants.items()
-            )
-        )
+        is_further = bool(job.tenant_key) and any(j.tenant_key == job.tenant_key for j in others)
+        return is_further and not gpu.has_memory([job, *others], keeps_slot=True)
 
     def _record_waiting_move(self, gpu: Gpu, job: Job, now: float) -> None:
         earlier, expires_at = self._waiting_moves.get(gpu, (job, now))
