@@ -33,3 +33,5 @@ An Ollama GPU serves one request at a time, where the managed default was four, 
 prompt that took 1,175 ms took 33 ms again with `cache_prompt: false`, `num_keep: 0` and another `cache_salt`. Overwriting the cache with a short request worked
 with one call at a time (1,299 ms), but after two concurrent calls the prompt still hit (20 ms) after two such requests, because a request cannot name its slot.
 Concurrent calls cannot be made safe that way: Ollama frees a slot before the agent can know. A prefix for each tenant was rejected, because it changes answers.
+
+For an unknown server, a prototype withheld each first token until 1.5 times the uncached prefill had passed. On a real llama-server without the agent's slot rules, that made a hit and a miss both take 1.85 s. But a second stream of the same tenant paused for about 0.1 s during a hit, and for over 1.1 s during a miss. Hiding that too would need every stream to pause for each prefill that the cache saves.

@@ -1,15 +1,18 @@
+import asyncio
 import math
 import subprocess
 import sys
 
 import pytest
 
+from hearthline.node.scheduling.trial_power import YIELD_TIMEOUT_S, TrialPower
 from hearthline.node.status import GpuStatus, NodeStatus
 from hearthline.node.updates.state import TrialRecord, UpdateState, locate_component, save_state
 from hearthline.node.updates.trial import Trial
 from hearthline.release.messages import Directive
 from hearthline.release.plan import Artifact, Component, Installation, Profile
 from tests.support.commands import HEARTHLINE
+from tests.support.node import IDLE_WATTS, with_home
 
 LOADING = "the health check of http://127.0.0.1:18600 fails: status 503"
 EXITED = "the engine exited with status 1: failed to load model"
@@ -83,3 +86,33 @@ def test_updater_is_not_dumpable(tmp_path):
     )
     command = [sys.executable, "-c", code, "node", "updater", "--config", tmp_path / "node.toml"]
     assert subprocess.run(command, capture_output=True, text=True).stdout == "0\n"
+
+
+@pytest.mark.parametrize(
+    ("gpu_count_with_power", "has_request"), [(1, True), (1, False), (2, True)]
+)
+@with_home(gpu_count=2, engine_keys={"watts_per_slot": 0, "active_watts": 300})
+async def test_busy_gpu_gives_its_power_to_one_that_the_trial_has_not_tested(
+    home, gpu_count_with_power, has_request
+):
+    ledger = home.agent.ledger
+
+    def list_usable_indexes():
+        return [i for i, n in enumerate(ledger.get_allowed_slots(home.runtime.get_time())) if n]
+
+    home.panel.budget_watts = 2 * IDLE_WATTS + 300 * gpu_count_with_power
+    ledger.trial = TrialPower(ledger.gpus, (0, 1))
+    await asyncio.sleep(5)
+    for request_id in "ab":
+        home.router.start_attempt(request_id)
+        home.engine.calls[-1].emit_text()
+    home.engine.calls[0].finish()
+    assert list_usable_indexes() == ([0, 1] if gpu_count_with_power == 2 else [])
+    home.engine.calls[1].finish()
+    assert 1 in list_usable_indexes()
+    if has_request:
+        home.router.start_attempt("c", gpu_index=1)
+        home.engines[1].calls[0].finish()
+    else:
+        await asyncio.sleep(YIELD_TIMEOUT_S)
+    assert list_usable_indexes() == [0, 1]

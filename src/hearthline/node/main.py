@@ -21,6 +21,7 @@ from hearthline.node.logs import LogBuffer, record_logs
 from hearthline.node.panels.kinds import create_panel
 from hearthline.node.pauses import watch_pauses
 from hearthline.node.power import apply_power_limit, compute_spare_watts
+from hearthline.node.scheduling.trial_power import TrialPower
 from hearthline.node.state_files import (
     AGENT_PID_FILE,
     compute_config_digest,
@@ -29,6 +30,7 @@ from hearthline.node.state_files import (
 )
 from hearthline.node.status import publish_status
 from hearthline.node.tracked_engine import TrackedEngine
+from hearthline.node.updates.state import load_state
 from hearthline.node.watchdog.launcher import WatchdogLauncher
 from hearthline.node.watchdog.main import check_engines
 from hearthline.protocol.pki.trust import TrustStore
@@ -74,6 +76,8 @@ async def _run_agent(
     runtime = Runtime(read_lease_clock)
     clients = [HttpEngine(*pair, runtime) for pair in zip(config.engines, records, strict=True)]
     agent, engines = _create_agent(config, records, clients, runtime, network)
+    if config.releases_directory and (trial := load_state(config.releases_directory).trial):
+        agent.ledger.trial = TrialPower(agent.ledger.gpus, trial.serving_gpu_indexes)
     runtime.spawn_task(watch_pauses(agent, runtime))
     agent.links.restore_directories(load_directories(config.state_directory))
     agent.home_calls = home_calls = HomeCalls(config, logs, runtime)

@@ -19,6 +19,7 @@ from hearthline.node.scheduling.gpu import Gpu, convert_to_ms
 from hearthline.node.scheduling.jobs import Job
 from hearthline.node.scheduling.slow_tenants import FLEX_TENANT_KEY
 from hearthline.node.scheduling.suspects import can_share_gpu, is_isolated
+from hearthline.node.scheduling.trial_power import TrialPower
 from hearthline.protocol import parameters
 from hearthline.protocol.errors import ProtocolError
 from hearthline.protocol.link import Link
@@ -75,6 +76,7 @@ class SlotLedger:
         self.is_accepting = True
         self.announced_watts = math.inf
         """The budget after an imminent cut, which new work must fit too."""
+        self.trial: TrialPower | None = None
         self._engines = [gpu.config for gpu in gpus]
         self._lease = lease
         self._reservations: dict[Route, Reservation] = {}
@@ -374,7 +376,9 @@ class SlotLedger:
         spare_watts = compute_spare_watts(self._engines, slot_counts, budget_watts)
         return [
             _compute_call_limit(gpu, slot_counts[gpu.index], spare_watts, now)
-            if self.is_accepting and gpu.is_available(now)
+            if self.is_accepting
+            and gpu.is_available(now)
+            and not (self.trial and self.trial.should_yield(gpu, budget_watts, now))
             else 0
             for gpu in self.gpus
         ]
