@@ -4,7 +4,7 @@ Otherwise a request that has lost its idempotency key would run to its end besid
 """
 
 import asyncio
-import contextlib
+import logging
 
 from hearthline.claims.table import ClaimTable
 from hearthline.protocol.errors import RequestError
@@ -18,6 +18,8 @@ from hearthline.store.interface import StoreUnavailableError
 
 _MAX_ELECTION_COUNT = 64
 """The limit on concurrent elections. `ELECTION_TIMEOUT_S` includes the wait for a turn."""
+
+_logger = logging.getLogger(__name__)
 
 
 class AdoptionElections:
@@ -44,9 +46,13 @@ class AdoptionElections:
 
     async def _run_election(self, request: OwnedRequest, key: KeyAddress) -> None:
         request_id, has_won = request.info.request_id, None
-        with contextlib.suppress(RequestError, StoreUnavailableError, TimeoutError):
+        try:
             async with asyncio.timeout(ELECTION_TIMEOUT_S), self._slots:
                 if request.state.needs_confirmation and not request.state.is_done:
                     winner = await self._voting.repeat_election(key, request_id)
                     has_won = winner.request_id == request_id if winner else None
+        except (RequestError, StoreUnavailableError, TimeoutError):
+            pass
+        except Exception:  # The request must not wait for a result that never comes.
+            _logger.exception("election failed", extra={"request_id": request_id})
         request.handle_event(events.ElectionRepeated(has_won))
