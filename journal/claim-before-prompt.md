@@ -24,4 +24,5 @@ The read also checks the record's revision, because another router may have take
 ## The cost of an immediate `Confirm`
 
 A router used to defer `Confirm` until its next message to the home, up to 5 s later. A home therefore could not tell an idle link from a lost router, and a finished answer ran again ([K492](bugs/K492.md)).
-It is now one more write for each request.
+
+In one run of `scripts/core-benchmark` at 150 requests/s, the immediate message raised the writes for each request from 16.6 to 17.5. The CPU time was 4.78 ms against 4.79 ms, within the benchmark's error of 2%.
