@@ -30,7 +30,7 @@ class ElectionClock:
         """`may_resume` is False while another part of the supervisor may have suspended etcd."""
         self._replica = replica
         self._etcd_pid = etcd_pid
-        self._timeout_ms = timeout_ms
+        self._timeout_s = timeout_ms / 1000
         self._may_resume = may_resume
         self._get_time = asyncio.get_running_loop().time
         self._leaderless_since = math.inf
@@ -44,7 +44,6 @@ class ElectionClock:
     async def run(self) -> None:
         """Follow one etcd process until cancelled."""
         replica = self._replica
-        tick_count = self._timeout_ms / replica.config.heartbeat_interval_ms
         while True:
             await asyncio.sleep(_POLL_INTERVAL_S)
             if not replica.etcd_status or replica.etcd_status.leader:
@@ -52,13 +51,11 @@ class ElectionClock:
                 continue
             self._leaderless_since = min(self._leaderless_since, self._get_time())
             # A leader sends no heartbeat during its own fsync, and needs answers just after it.
-            delay_s = (fsync_s := self._get_fsync_s()) + self._timeout_ms / 1000
-            if 1000 * fsync_s > self._timeout_ms and (
-                self._get_time() - self._leaderless_since > delay_s
-            ):
-                while self.is_trying and await self._has_no_leader():
+            delay_s = self._list_fsync_times_s()[-1] + self._timeout_s
+            if self._get_time() - self._leaderless_since > delay_s:
+                while (pause_s := self._choose_pause_s()) and await self._has_no_leader():
                     await asyncio.sleep(_RUN_S)
-                    await self._suspend_etcd(_TIMEOUT_FSYNC_COUNT * fsync_s / tick_count)
+                    await self._suspend_etcd(pause_s)
 
     def _list_fsync_times_s(self) -> list[float]:
         exchange = self._replica.exchange
@@ -66,14 +63,20 @@ class ElectionClock:
         own_time_s = exchange.get_last_write_duration_s()
         return sorted([own_time_s, *(each.last_write_duration_s for each in reports)])
 
-    def _get_fsync_s(self) -> float:
-        """Return how long the votes take for the candidate that gets them soonest, or 0.
-
-        If the slowest replica of a majority can win as it is, a suspension would only hinder it.
-        """
-        times_s = self._list_fsync_times_s()
-        majority = count_majority(len(self._replica.config.replicas))
-        return times_s[majority - 2] if 2 <= majority <= len(times_s) else 0.0
+    def _choose_pause_s(self) -> float:
+        """Return how long etcd is suspended for each of its ticks, or 0."""
+        config = self._replica.config
+        majority, times_s = count_majority(len(config.replicas)), self._list_fsync_times_s()
+        if not (self.is_trying and 2 <= majority <= len(times_s)):
+            return 0.0
+        *_, voter_time_s, slowest_time_s = times_s[:majority]
+        if voter_time_s > self._timeout_s:
+            tick_count = 1000 * self._timeout_s / config.heartbeat_interval_ms
+            return _TIMEOUT_FSYNC_COUNT * slowest_time_s / tick_count
+        # The only slow replica of the majority must win: as a follower it would miss heartbeats.
+        # So the others call elections later, but still answer within its timeout.
+        own_time_s = self._replica.exchange.get_last_write_duration_s()
+        return self._timeout_s / 2 if own_time_s <= self._timeout_s < slowest_time_s else 0.0
 
     async def _has_no_leader(self) -> bool:
         status = await fetch_status(self._replica.group.get_endpoint(self._replica.config.name))
