@@ -1,17 +1,20 @@
 """A renamed metro keeps what it has stored under its earlier names."""
 
 import asyncio
+import itertools
 
 import pytest
 from msgspec.structs import replace
 
 from hearthline.protocol.link import Identity, Role
+from hearthline.router.config import MetroConfig
 from hearthline.testbed.fake_engine.config import MODEL
 from hearthline.testbed.scenario import Metro, Tenant
 from hearthline.testbed.simulator.router import create_credentials
 from tests.support.expected_failures import expect_failure
 from tests.support.journal_simulation import restore_database
 from tests.support.simulator import METRO
+from tests.support.sweep.batches import upload_file
 from tests.support.sweep.fleet import ENTRY_ROUTER, METRO_ROUTERS, Fleet
 
 
@@ -72,18 +75,26 @@ def test_homes_serve_their_renamed_metro():
     fleet.run(run_steps)
 
 
-@expect_failure("K1608: only the renamed metro knows its earlier names")
 def test_another_metro_forwards_an_earlier_id():
+    """K1608."""
     fleet = Fleet()
 
     async def run_steps():
-        path, _ = await store_text(fleet)
+        paths = await store_text(fleet)
+        paths.append(f"files/{(await upload_file(fleet.call_until_success, b'private'))['id']}")
         await rename_metro(fleet, "aurora")
         addresses = [fleet.cluster.routers[each]._config.link_address for each in METRO_ROUTERS]
-        fleet.cluster.routers[ENTRY_ROUTER].router.ingress.metros.set_addresses(
-            {"aurora": addresses}
-        )
+        entry = fleet.cluster.routers[ENTRY_ROUTER]
+        entry._config = replace(entry._config, metros=(MetroConfig("aurora", tuple(addresses)),))
+        fleet.restart_router(ENTRY_ROUTER)
         await asyncio.sleep(10)
-        assert (await fleet.call(ENTRY_ROUTER, "GET", path)).status == 200
+        for router_id in METRO_ROUTERS:
+            fleet.cluster.routers[router_id].pause()
+        assert (await fleet.call(ENTRY_ROUTER, "GET", paths[0])).status == 503
+        for router_id in METRO_ROUTERS:
+            fleet.cluster.routers[router_id].resume()
+        for method, path in itertools.product(("GET", "DELETE"), paths):
+            await fleet.call_until_success(ENTRY_ROUTER, method, path)
+        await fleet.wait_for_erasure("private")
 
     fleet.run(run_steps)

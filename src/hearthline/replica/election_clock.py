@@ -34,6 +34,7 @@ class ElectionClock:
         self._may_resume = may_resume
         self._get_time = asyncio.get_running_loop().time
         self._leaderless_since = math.inf
+        self._led_at = -math.inf
 
     @property
     def is_trying(self) -> bool:
@@ -70,16 +71,24 @@ class ElectionClock:
         if not (self.is_trying and 2 <= majority <= len(times_s)):
             return 0.0
         *_, voter_time_s, slowest_time_s = times_s[:majority]
-        if voter_time_s > self._timeout_s:
-            tick_count = 1000 * self._timeout_s / config.heartbeat_interval_ms
-            return _TIMEOUT_FSYNC_COUNT * slowest_time_s / tick_count
-        # The only slow replica of the majority must win: as a follower it would miss heartbeats.
-        # So the others call elections later, but still answer within its timeout.
-        own_time_s = self._replica.exchange.get_last_write_duration_s()
-        return self._timeout_s / 2 if own_time_s <= self._timeout_s < slowest_time_s else 0.0
+        if voter_time_s <= self._timeout_s:
+            # The only slow replica of this majority must lead: a leader that waits for it resigns.
+            if (
+                not self._replica.exchange.get_last_write_duration_s()
+                <= self._timeout_s
+                < slowest_time_s
+            ):
+                return 0.0
+            # It can win once it has this replica's entries, and gets answers within its timeout.
+            if self._get_time() - self._led_at < _MAX_FSYNC_COUNT * slowest_time_s:
+                return self._timeout_s / 2
+        tick_count = 1000 * self._timeout_s / config.heartbeat_interval_ms
+        return _TIMEOUT_FSYNC_COUNT * slowest_time_s / tick_count
 
     async def _has_no_leader(self) -> bool:
         status = await fetch_status(self._replica.group.get_endpoint(self._replica.config.name))
+        if status and status.is_leader:
+            self._led_at = self._get_time()
         return bool(status and not status.leader)
 
     async def _suspend_etcd(self, duration_s: float) -> None:

@@ -178,13 +178,12 @@ class BatchService:
                 return await operation(tenant, remote.argument)
 
         async def call_operation(caller: Caller, metro: str, argument: _A) -> _R:
-            if metro == self.metro:
+            if not router.ingress.metros.list_addresses(metro):
                 with self.guard_local_call():
-                    return await operation(caller.tenant, argument)
-            if not (addresses := router.ingress.metros.list_addresses(metro)):
-                with self.guard_local_call():
-                    if await router.ingress.resolver.is_former_name(metro):
+                    metro = await router.ingress.resolver.find_present_name(metro)
+                    if metro == self.metro:
                         return await operation(caller.tenant, argument)
+            if not (addresses := router.ingress.metros.list_addresses(metro)):
                 raise RequestError(
                     router.ingress.resolver.describe_unlisted_metro(metro, not_found)
                 )

@@ -21,6 +21,7 @@ from hearthline.router.requests.interfaces import Cursor, PartialOutput, Sink, T
 from hearthline.router.requests.outcomes import was_refused
 from hearthline.router.requests.readers import find_cursor_conflict
 from hearthline.router.rpc.queries import Answer, Operation, Query, build_continuation
+from hearthline.storage_errors import StorageError
 
 _CONTINUATIONS = (
     Operation.DESCRIBE,
@@ -58,8 +59,11 @@ class RequestReader:
         """
         if peer_metro == self._metro:
             return await self._resolver.answer_peer(query, sink, peer_metro)
-        if parse_metro(query.request_id) != self._metro:
-            raise RequestError(failures.NOT_FOUND)
+        try:
+            if not await self._resolver.is_own_name(parse_metro(query.request_id) or ""):
+                raise RequestError(failures.NOT_FOUND)
+        except StorageError:
+            raise RequestError(failures.ARCHIVE_UNAVAILABLE) from None
         if query.operation is Operation.CHECK_CLAIM:
             query = Query(Operation.DESCRIBE, query.tenant, query.request_id)
             return _redact_answer(await self._resolver.answer_peer(query, sink, peer_metro))

@@ -30,6 +30,7 @@ from hearthline.router.billing.receipts import ReceiptSender
 from hearthline.router.failover.recovery import Recovery
 from hearthline.router.lookup.turns import TurnLookup
 from hearthline.router.metros.metros import RemoteMetros
+from hearthline.router.metros.renamed_metros import RenamedMetros
 from hearthline.router.policy import get_policy
 from hearthline.router.requests import events
 from hearthline.router.requests.dependencies import Dependencies
@@ -91,8 +92,10 @@ class Resolver:
         conversation_objects: ConversationObjects,
         get_routing: Callable[[], Routing | None],
         names: MetroNames,
+        renamed_metros: RenamedMetros,
     ) -> None:
         self._names = names
+        self._renamed_metros = renamed_metros
         self.active_count = 0
         self._waiting_count = 0
         self._polled_bytes = 0
@@ -129,8 +132,8 @@ class Resolver:
             raise RequestError(failures.NOT_FOUND)
         self.active_count += 1
         try:
-            if origin.metro != self._metro and not await self.is_former_name(origin.metro):
-                return await self._query_other_metro(origin.metro, query, sink)
+            if (metro := await self.find_present_name(origin.metro)) != self._metro:
+                return await self._query_other_metro(metro, query, sink)
             if is_new_call and not self._membership.is_registry_current:
                 raise RequestError(failures.JOURNAL_UNAVAILABLE)
             if query.turn_call:
@@ -161,9 +164,22 @@ class Resolver:
         finally:
             self.active_count -= 1
 
-    async def is_former_name(self, metro: str) -> bool:
-        """Return whether this metro has been renamed from `metro`. Can raise `StorageError`."""
-        return not self._metros.list_addresses(metro) and metro in await self._names.list_names()
+    async def find_present_name(self, metro: str) -> str:
+        """Return the name of the metro that has the IDs of `metro`, which it may have been called.
+
+        Can raise `StorageError` or `RequestError`.
+        """
+        if await self.is_own_name(metro):
+            return self._metro
+        if self._metros.list_addresses(metro):
+            return metro
+        return await self._renamed_metros.find_present_name(metro) or metro
+
+    async def is_own_name(self, metro: str) -> bool:
+        """Return whether this metro is or was called `metro`. Can raise `StorageError`."""
+        return metro == self._metro or (
+            not self._metros.list_addresses(metro) and metro in await self._names.list_names()
+        )
 
     def is_in_lost_metro(self, request_id: str) -> bool:
         return self._metros.is_lost(parse_metro(request_id))

@@ -25,6 +25,7 @@ from hearthline.router.lookup.reader import RequestReader
 from hearthline.router.lookup.resolver import Resolver
 from hearthline.router.metros.first_routers import FirstRouters
 from hearthline.router.metros.metros import RemoteMetros
+from hearthline.router.metros.renamed_metros import RenamedMetros
 from hearthline.router.registry.account_writer import AccountWriter
 from hearthline.router.rpc.queries import serve_queries
 from hearthline.router.service import RouterService
@@ -60,6 +61,9 @@ class Ingress:
         metros.needs_forwarding = capacity.readiness.needs_forwarding
         storage.objects.fetch_other_identities = metros.fetch_store_identities
         capacity.catalogue.list_remote_models = metros.list_models
+        first_routers = FirstRouters(
+            metro, storage.membership, peers, metros, list_metro_names, get_routing
+        )
         self.resolver = Resolver(
             metro,
             dependencies,
@@ -70,9 +74,7 @@ class Ingress:
             storage.conversation_objects,
             get_routing,
             storage.metro_names,
-        )
-        first_routers = FirstRouters(
-            metro, storage.membership, peers, metros, list_metro_names, get_routing
+            RenamedMetros(storage.metro_names, first_routers, runtime),
         )
         self.account_writer = AccountWriter(storage.registry, first_routers, runtime)
         self.removed_metros = RemovedMetros(
