@@ -29,7 +29,7 @@ Deletes arrive in random order over segments of 600 records.
 | Deletes a second | Median | 99% | Longest |
 |---|---|---|---|
 | 30 | 10 s | 17 s | 19 s |
-| 300 | 28 s | 43 s | 65 s |
+| 300 | 29 s | 44 s | 49 s |
 | 450 | 49 s | 84 s | 99 s |
 
 Release 0.9.0 finished about 30 a second without any loss, and none with it. The steps on the way, at 300 a second:
@@ -40,10 +40,23 @@ Release 0.9.0 finished about 30 a second without any loss, and none with it. The
 | One lookup for each 5 s | 162 s |
 | 160 open calls | 145 s |
 | Three tries within a pass, and a pass every 3 s | 65 s |
+| A failed item is repeated at once, and not behind the others | 49 s |
 
 The first two rows ran for 90 s, with a model in which every lost reply failed its call after 2 s.
 
 Deletes that each hit another segment cost a read and a write of that segment. 300 a second of those would move about 180 MB/s, and were not measured.
+
+## Files
+
+The same benchmark deletes 20,000 files of one tenant, 256 at a time and without a retry, or lets them expire in the same second. A delete erases its data itself, unless one of its calls fails.
+
+| Version | Deleted: median, 99%, longest | Expired: median, 99%, longest |
+|---|---|---|
+| Checks in the order of their due times, 64 at once | 0.7, 316, 416 s | 324 s; some remained after 600 s |
+| Stored data first, 160 at once, and one listing for a tenant's parts | 0.7, 81, 110 s | 35, 65, 119 s |
+| A failed delete asks for a check at once, and a failed item is repeated at once | 0.7, 13, 19 s | 34, 65, 66 s |
+
+An expired file takes three calls until its data is gone, and eight more afterwards. So 160 open calls give about 500 files a second, which leaves 96 of a router's calls to other work.
 
 ## Freeing space
 

@@ -97,7 +97,7 @@ after 10 s if too few answer, and after 60 s otherwise.
 While etcd runs, its supervisor extends a **history** on the same disk five times a second, and the witnesses store it.
 A starting replica compares its history with theirs, and waits up to 5 s for those that are silent.
 
-etcd then starts three times:
+etcd then passes three stages, [in one process](replica-restarts.md) if it has TLS:
 
 1. In isolation, it replays its log, and must reach the index that it had synced. The supervisor then scans its database.
 2. With its peers but out of the routers' reach, it compares its revision with the routers' latest, and the hash of its data with other replicas'. If two differ, it waits for a majority to decide.
@@ -122,7 +122,7 @@ Otherwise it rejoins, and so does the rolled-back one. Both keep their old data 
 Allow twice `backend_quota_bytes` plus 2 GB of disk: a replica keeps its old data until the new copy is complete. etcd dies with
 its supervisor, and is suspended while that hangs. The supervisor exits if etcd is killed.
 
-After ten failed elections while a replica's fsyncs take longer than `election_timeout_ms`, each supervisor restarts etcd with a longer timeout.
+If no candidate can win in time, the supervisors first [slow etcd's clock](bugs/K439.md). After ten further failed elections while a replica's fsyncs take longer than `election_timeout_ms`, each supervisor restarts etcd with a longer timeout.
 Once the disks are fast again, they restart it in turn with the configured one. Unless a majority serves, a start on such a disk uses the longer timeout at once, and one that needs another's slow disk after 10 s.
 
 SIGTERM stops a replica only once a majority of the others votes, so restarts that overlap keep the journal serving. It waits up to 60 s for replicas that are starting,

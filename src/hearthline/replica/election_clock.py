@@ -11,9 +11,10 @@ import os
 import signal
 from collections.abc import Callable
 
+from hearthline.replica.group import REQUEST_TIMEOUT_S
 from hearthline.replica.replica import Replica
 from hearthline.replica.rules import count_majority
-from hearthline.store.etcd.maintenance import fetch_status
+from hearthline.store.etcd.maintenance import MemberStatus, fetch_status
 
 _POLL_INTERVAL_S = 0.1
 _TIMEOUT_FSYNC_COUNT = 3
@@ -31,32 +32,46 @@ class ElectionClock:
         self._replica = replica
         self._etcd_pid = etcd_pid
         self._timeout_s = timeout_ms / 1000
+        self._tick_count = timeout_ms / replica.config.heartbeat_interval_ms
         self._may_resume = may_resume
         self._get_time = asyncio.get_running_loop().time
         self._leaderless_since = math.inf
-        self._led_at = -math.inf
+        self._commit_index = 0
 
     @property
     def is_trying(self) -> bool:
-        """Whether the current election still has time to succeed in this way."""
+        """Whether the current election can still succeed in this way.
+
+        At first a lost leader's report is still current, and the others' may lack a slow write.
+        """
         elapsed_s = self._get_time() - self._leaderless_since
-        return 0 <= elapsed_s < _MAX_FSYNC_COUNT * self._list_fsync_times_s()[-1]
+        min_duration_s = REQUEST_TIMEOUT_S + self._list_fsync_times_s()[-1]
+        return 0 <= elapsed_s < max(min_duration_s, _MAX_FSYNC_COUNT * self._get_slow_fsync_s())
 
     async def run(self) -> None:
         """Follow one etcd process until cancelled."""
-        replica = self._replica
         while True:
             await asyncio.sleep(_POLL_INTERVAL_S)
-            if not replica.etcd_status or replica.etcd_status.leader:
-                self._leaderless_since = math.inf
+            if not ((status := self._replica.etcd_status) and self._record_status(status)):
                 continue
-            self._leaderless_since = min(self._leaderless_since, self._get_time())
+            fsync_s = self._get_slow_fsync_s()
             # A leader sends no heartbeat during its own fsync, and needs answers just after it.
-            delay_s = self._list_fsync_times_s()[-1] + self._timeout_s
-            if self._get_time() - self._leaderless_since > delay_s:
-                while (pause_s := self._choose_pause_s()) and await self._has_no_leader():
+            is_late = self._get_time() - self._leaderless_since > fsync_s + self._timeout_s
+            if fsync_s and is_late and not status.leader:
+                while self.is_trying and await self._is_still_electing():
                     await asyncio.sleep(_RUN_S)
-                    await self._suspend_etcd(pause_s)
+                    await self._suspend_etcd(_TIMEOUT_FSYNC_COUNT * fsync_s / self._tick_count)
+
+    def _record_status(self, status: MemberStatus) -> bool:
+        """Return whether an election is in progress. It ends with the new leader's first commit.
+
+        Before that, the leader would resign while its follower is still suspended.
+        """
+        if status.raft_index > self._commit_index:
+            self._commit_index, self._leaderless_since = status.raft_index, math.inf
+        if not status.leader and status.raft_index == self._commit_index:
+            self._leaderless_since = min(self._leaderless_since, self._get_time())
+        return self._leaderless_since < math.inf
 
     def _list_fsync_times_s(self) -> list[float]:
         exchange = self._replica.exchange
@@ -64,32 +79,19 @@ class ElectionClock:
         own_time_s = exchange.get_last_write_duration_s()
         return sorted([own_time_s, *(each.last_write_duration_s for each in reports)])
 
-    def _choose_pause_s(self) -> float:
-        """Return how long etcd is suspended for each of its ticks, or 0."""
-        config = self._replica.config
-        majority, times_s = count_majority(len(config.replicas)), self._list_fsync_times_s()
-        if not (self.is_trying and 2 <= majority <= len(times_s)):
-            return 0.0
-        *_, voter_time_s, slowest_time_s = times_s[:majority]
-        if voter_time_s <= self._timeout_s:
-            # The only slow replica of this majority must lead: a leader that waits for it resigns.
-            if (
-                not self._replica.exchange.get_last_write_duration_s()
-                <= self._timeout_s
-                < slowest_time_s
-            ):
-                return 0.0
-            # It can win once it has this replica's entries, and gets answers within its timeout.
-            if self._get_time() - self._led_at < _MAX_FSYNC_COUNT * slowest_time_s:
-                return self._timeout_s / 2
-        tick_count = 1000 * self._timeout_s / config.heartbeat_interval_ms
-        return _TIMEOUT_FSYNC_COUNT * slowest_time_s / tick_count
+    def _get_slow_fsync_s(self) -> float:
+        """Return the fsync time of the fastest majority if no candidate can win in time, or 0.
 
-    async def _has_no_leader(self) -> bool:
+        A majority's only slow replica can win as it is. Another winner would resign at once.
+        """
+        times_s = self._list_fsync_times_s()
+        majority = count_majority(len(self._replica.config.replicas))
+        is_too_slow = 2 <= majority <= len(times_s) and times_s[majority - 2] > self._timeout_s
+        return times_s[majority - 1] if is_too_slow else 0.0
+
+    async def _is_still_electing(self) -> bool:
         status = await fetch_status(self._replica.group.get_endpoint(self._replica.config.name))
-        if status and status.is_leader:
-            self._led_at = self._get_time()
-        return bool(status and not status.leader)
+        return bool(status and self._record_status(status))
 
     async def _suspend_etcd(self, duration_s: float) -> None:
         if not self._may_resume():

@@ -3,12 +3,16 @@
 import asyncio
 import contextlib
 import operator
+import os
+import signal
 
 from prometheus_client import CollectorRegistry
 
+from hearthline.replica import operations
 from hearthline.replica.etcd_process import compute_batch_limits
 from hearthline.store.interface import ABSENT, PRESENT, Transaction
 from hearthline.store.witness.metrics import WitnessCollector
+from tests.support.expected_failures import expect_failure
 from tests.support.journal import ReplicaGroup, assert_recovered, start_router_load
 from tests.support.waiting import wait_for_result
 
@@ -54,6 +58,30 @@ async def test_leader_is_elected_although_each_fsync_exceeds_the_election_timeou
         group.kill(leader_name)
         assert (successor_name := await group.wait_for_leader()) != leader_name
         assert etcd_processes[successor_name].is_running()
+
+
+@expect_failure("K439: a leader resigns while it waits for its only follower's fsync")
+async def test_replica_leads_a_lagging_one_with_a_slow_disk_without_a_restart(tmp_path):
+    with contextlib.closing(ReplicaGroup(tmp_path, 3, election_timeout_ms=125)) as group:
+        group.enable_fsync_delays()
+        await group.bootstrap()
+        leader_name = await group.wait_for_leader()
+        fast_name, slow_name = sorted(set(group.names) - {leader_name})
+        etcd_process, store = group.list_children(fast_name)[0], await group.open_store()
+        group.send_signal(slow_name, signal.SIGSTOP)
+        for _ in range(32):  # More than the sockets can buffer.
+            write = Transaction(puts=[(b"filler", os.urandom(1 << 19))])
+            await wait_for_result(lambda write=write: store.transact(write))
+        await store.close()
+        group.kill(leader_name)
+        group.set_fsync_delay(0.3, slow_name)
+        group.send_signal(slow_name, signal.SIGCONT)
+
+        async def has_ended():
+            return not etcd_process.is_running() or await operations.find_leader(group.config)
+
+        await wait_for_result(has_ended)
+        assert etcd_process.is_running()
 
 
 async def test_overlapping_batches_keep_each_chain_and_the_fence_through_faults(tmp_path):

@@ -13,6 +13,7 @@ from hearthline.replica.log_progress import read_log_end
 from hearthline.store.interface import StoreUnavailableError, Transaction
 from hearthline.store.witness.messages import Phase
 from hearthline.store.witness.state_file import StateFile
+from tests.support.expected_failures import expect_failure
 from tests.support.journal import WITNESS_DELAY_S, assert_recovered
 from tests.support.replica_damage import (
     roll_back_b,
@@ -37,6 +38,21 @@ async def test_disk_that_has_lost_its_last_moments_does_not_vote(start_group):
     assert not await operations.force_recovery(group.get_config("a"))
     group.start("b")
     await assert_recovered(group, load)
+
+
+@expect_failure("K3: no process that answers knows of the lost writes")
+async def test_rolled_back_disk_does_not_vote_beside_a_router_that_saw_no_write(start_group):
+    group, load = await start_group()
+    idle_store = await group.open_store(router_id="idle")
+    await wait_for_result(lambda: len(idle_store.witness.statuses) == 3)
+    await write_without_c(group, load)
+    await load.close()
+    group.kill("a", "b")
+    roll_back_b(group)
+    group.start("b", "c")
+    phase = await group.wait_for_vote_or_reason("b", "went back")
+    await idle_store.close()
+    assert phase is not Phase.VOTER
 
 
 async def crash_with_the_router(group, load, monkeypatch, has_lost_power):
