@@ -23,7 +23,7 @@ from tests.support.expected_failures import check_setup, expect_failure
 from tests.support.journal_simulation import call_router
 from tests.support.registry import apply_directly
 from tests.support.simulator import METRO
-from tests.support.sweep.conversations import SECRET, build_turn
+from tests.support.sweep.conversations import SECRET, build_items, build_turn
 from tests.support.sweep.fleet import ENTRY_ROUTER, METRO_ROUTERS, Fleet
 
 SHORT_RETENTION = Journal(retention_s=10, stored_retention_s=10)
@@ -154,27 +154,26 @@ def test_running_turns_reserve_their_space_and_refused_keyed_ones_do_not_run(mon
     assert statuses == ["completed", "completed"]
 
 
-def test_answer_that_does_not_fit_is_reported_as_an_error(monkeypatch):
+def test_answers_that_do_not_fit_the_document_are_appended(monkeypatch):
+    """K1224. The sweep has the faults and the deletes."""
     monkeypatch.setattr(document, "MAX_APPENDED_BYTES", 100)
-    client = Client()
+    client = Client(journal=SHORT_RETENTION)
+
+    async def list_ids(query=""):
+        path = f"{client.path}/items?order=asc{query}"
+        return [e["id"] for e in (await client.fleet.call(ENTRY_ROUTER, "GET", path)).body["data"]]
 
     async def run_steps():
-        assert (await client.create_turn()).body["error"]["code"] == "context_length_exceeded"
-        assert await client.call("DELETE", client.path) == 200
-        await client.fleet.wait_for_erasure(SECRET)
-
-    client.run(run_steps)
-
-
-@expect_failure("K1224: a turn's outcome is final before its conversation knows the answer's size")
-def test_answer_that_does_not_fit_is_not_fetched_as_completed(monkeypatch):
-    monkeypatch.setattr(document, "MAX_APPENDED_BYTES", 100)
-    client = Client()
-
-    async def run_steps():
-        path = f"responses/{(await client.create_turn(background=True)).body['id']}?wait=10"
-        response = await client.fleet.call_until_success(ENTRY_ROUTER, "GET", path)
-        assert response["status"] == "failed" or await client.list_texts() == TURN
+        for text in "ab":
+            assert (await client.create_turn(text)).status == 200
+            await client.fleet.call(ENTRY_ROUTER, "POST", f"{client.path}/items", build_items(text))
+        await asyncio.sleep(EXPIRY_S)
+        assert await client.list_texts() == ["a", "answer", "a", "b", "answer", "b"]
+        item_ids = await list_ids()
+        for index in 2, 3:
+            assert await client.call("DELETE", f"{client.path}/items/{item_ids[index]}") == 200
+            assert await list_ids(f"&after={item_ids[index]}") == item_ids[index + 1 :]
+        assert await client.list_texts() == ["a", "answer", "answer", "b"]
 
     client.run(run_steps)
 

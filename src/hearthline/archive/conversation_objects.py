@@ -59,6 +59,7 @@ class ObjectCall(msgspec.Struct, frozen=True):
     action: Action
     data: bytes = b""
     version: str = ""
+    """A `REPLACE` without it creates the object, whatever the tenant's quota."""
     owes_erasure: bool = False
     """Whether a `REPLACE` lists further responses to erase, so that a marker must precede it."""
 
@@ -112,7 +113,10 @@ class ConversationObjects:
                 marker_id = conversation_id.replace("req_", "conv_", 1)
                 marker_path = self._get_marker_path(ErasureMarker(tenant, marker_id, nonce))
                 await objects.create_object(marker_path, b"erasing\n")
-            is_written = await objects.replace_object(path, call.data, call.version)
+            if call.version:
+                is_written = await objects.replace_object(path, call.data, call.version)
+            else:
+                is_written = await objects.create_object(path, call.data)
             return ObjectReply(is_written=is_written)
         is_over_quota = self._check_quota(tenant)
         if call.action is Action.CREATE:
@@ -150,7 +154,7 @@ class ConversationObjects:
                 page := await self._objects.list_objects(directory, after, limit)
             ):
                 matches = (_DOCUMENT_PATH.fullmatch(e.path) for e in page if not _is_tombstone(e))
-                documents = [_build_alias(*each.groups()) for each in matches if each]
+                documents = [(each[2], format_alias(*each.groups())) for each in matches if each]
                 is_internal = page[-1].path.startswith(f"{directory}/=")
                 return documents, f"{directory}/=~" if is_internal else page[-1].path
         return [], ""
@@ -270,9 +274,9 @@ def _get_name(conversation_id: str) -> str:
     return hashlib.blake2s(conversation_id.encode(), digest_size=_NAME_BYTES).hexdigest()
 
 
-def _build_alias(metro: str, tenant: str, name: str) -> tuple[str, str]:
-    alias = format_request_id(metro, 0, bytes.fromhex(name), tenant)
-    return tenant, alias.replace("req_", "conv_", 1)
+def format_alias(metro: str, tenant: str, name: str) -> str:
+    """Return an ID of the document whose object has `name`."""
+    return format_request_id(metro, 0, bytes.fromhex(name), tenant).replace("req_", "conv_", 1)
 
 
 def _is_tombstone(info: ObjectInfo) -> bool:

@@ -1,7 +1,9 @@
 """The sweep's operations on conversations: turns, items and deletes."""
 
 import asyncio
+from unittest import mock
 
+from hearthline.router.api.conversations import document
 from hearthline.router.api.responses.items import parse_item_id
 from hearthline.store import keys
 from hearthline.testbed.fake_engine.config import MODEL
@@ -368,6 +370,30 @@ class DeleteRunningTurns(DeleteConversation):
 
     async def check_items(self, *allowed_lists):
         await super().check_items(*(2 * each for each in allowed_lists))
+
+
+class WithOverflow:
+    """No turn fits the conversation's document."""
+
+    last_write = None
+    stride_factor = 4
+    max_calls_per_label = 6
+
+    async def prepare(self):
+        self.patches.enter_context(mock.patch.object(document, "MAX_APPENDED_BYTES", 0))
+        await super().prepare()
+
+
+class CreateLargeTurn(WithOverflow, CreateTurn):
+    key = "key"
+
+
+class DeleteLargeResponse(WithOverflow, DeleteResponse):
+    pass
+
+
+class DeleteLargeItem(WithOverflow, DeleteItem):
+    pass
 
 
 class ContinueChain(Operation):

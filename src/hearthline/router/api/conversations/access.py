@@ -33,7 +33,11 @@ from hearthline.router.api.conversations.document import (
     Document,
     Item,
     TurnState,
-    create_size_error,
+)
+from hearthline.router.api.conversations.overflow import (
+    append_overflow,
+    erase_overflows,
+    expand_stubs,
 )
 from hearthline.router.api.conversations.store import OVER_QUOTA, DocumentStore, UpdateQueue
 from hearthline.router.api.handlers import authenticate, hold_state, prove_key
@@ -114,7 +118,8 @@ class ConversationAccess:
         is_lost = self._service.is_in_lost_metro
         response_ids = [each for each in document.pending_ids if not is_lost(each)]
         results = await map_concurrently(self._read_turn, response_ids)
-        return await self._end_turns(dict(zip(response_ids, results, strict=True))) or document
+        ended = await self._end_turns(dict(zip(response_ids, results, strict=True)))
+        return await expand_stubs(self.store, ended or document)
 
     async def read_for_addition(self) -> Document:
         """Act as `read_document`, but refuse a tenant whose conversations may not grow."""
@@ -126,7 +131,8 @@ class ConversationAccess:
         oldest_ids = document.unused_ids[:MAX_CONCURRENT_CALLS]
         results = await map_concurrently(self._read_turn, oldest_ids)
         expired_ids = [i for i, each in zip(oldest_ids, results, strict=True) if _is_absent(each)]
-        return await self.store.update_document(lambda each: each.forget_turns(expired_ids))
+        document = await self.store.update_document(lambda each: each.forget_turns(expired_ids))
+        return await expand_stubs(self.store, document)
 
     async def append_turn(self, response_id: str, *, is_required: bool, is_own_call: bool) -> None:
         """Append a completed turn now. Only `is_required` raises if that fails.
@@ -149,10 +155,7 @@ class ConversationAccess:
                     else:
                         if is_own_call and document.get_claim_id(response_id):
                             raise RequestError(TURN_CLAIMED)
-                        if document.get_turn_state(response_id) is not TurnState.UNUSED:
-                            return
-                        failure = create_size_error().failure
-                        break
+                        return
         if is_required:
             raise RequestError(failure)
 
@@ -182,11 +185,17 @@ class ConversationAccess:
     async def delete_item(self, item_id: str) -> Document | None:
         """Delete the item, and then the response that has its text. Return None if it is absent."""
         document = await self.read_document()
-        if item := next((each for each in document.items if each.item_id == item_id), None):
+        item = next((each for each in document.items if each.item_id == item_id), None)
+        if item and item.response_id in document.overflow_ids:
+            store = self.store.open_overflow(item.response_id)
+            arguments = self._service, self._runtime, self._tenant, self._key, self._request
+            await ConversationAccess(*arguments, store).delete_item(item_id)
+        elif item:
             document = await self.store.update_document(lambda each: each.delete_item(item))
             await self._erase_responses([i for i in document.erasing_ids if i == item.response_id])
         elif document.erasing_ids and document.find_removed_index(item_id) is not None:
-            await self._erase_responses(document.erasing_ids)  # It may repeat a failed delete.
+            await erase_overflows(self.store, document)  # It may repeat a failed delete.
+            await self._erase_responses(document.erasing_ids)
         else:
             return None
         return document
@@ -213,22 +222,23 @@ class ConversationAccess:
         except RequestError as error:
             if not failures.is_damage(error):
                 raise
-            await self.store.discard_damaged_document()
+            await self.store.discard_document()
             return
         if document.is_deleted and not document.list_erasing_ids():
             raise RequestError(self.store.describe_absence())
         document = await self.store.update_document(Document.mark_deleted, allows_deleted=True)
+        await erase_overflows(self.store, document)
         await self._erase_responses(document.list_erasing_ids())
 
     async def continue_erasures(self, max_count: int) -> bool:
         """Erase up to `max_count` responses. Return whether no write that was sent owes more."""
         document = await self.store.load_document(allows_deleted=True)
         is_lost = self._service.is_in_lost_metro
-        if document.list_erasing_ids() and all(map(is_lost, document.list_erasing_ids())):
-            return False
-        if not document.is_deleted:
+        is_blocked = document.list_erasing_ids() and all(map(is_lost, document.list_erasing_ids()))
+        if not (is_blocked or document.is_deleted):
             # The write that follows an erasure marker may be late, and fails after this one.
             document = await self.store.update_document(replace, allows_deleted=True)
+        await erase_overflows(self.store, document)
         response_ids = document.list_erasing_ids()
         due_ids = [each for each in response_ids if not is_lost(each)]
         self._runtime.rng.shuffle(due_ids)  # Those that fail must not use up every pass.
@@ -314,6 +324,9 @@ class ConversationAccess:
         if not items_by_id:
             return None
         document = await self.store.update_document(end_turns)
+        for response_id, items in items_by_id.items():
+            if items and document.get_turn_state(response_id) is TurnState.PENDING:
+                document = await append_overflow(self.store, response_id, items)
         for response_id, result in results.items():
             if isinstance(result, Outcome) and not result.failure:
                 self._confirm_turn(result, document.get_turn_state(response_id))

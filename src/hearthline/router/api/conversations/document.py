@@ -9,7 +9,7 @@ change. The last column says where the next step is recorded, so that any router
 | UNLISTED | accepted as a prewarm                | UNUSED     | this write, or else refused      |
 | UNUSED   | repeated with its idempotency key    | PENDING    |                                  |
 | PENDING  | completed                            | APPENDED   | the outcome's `OwedTurn`         |
-| PENDING  | failed, or too large                 | UNUSED     | the next read                    |
+| PENDING  | failed                               | UNUSED     | the next read                    |
 | PENDING  | refused, or absent from its metro    | UNLISTED   | the next read                    |
 | any      | it, an item or everything is deleted | ERASING    | an erasure marker                |
 | ERASING  | its metro has erased it              | ERASED     |                                  |
@@ -39,6 +39,7 @@ MAX_APPENDED_BYTES = 21 << 18
 """The limit for answers, whose size no turn knows when it begins.
 
 The largest answer fits after the largest history, and the document still fits a link's frame.
+A concurrent turn that exceeds it is stored separately. See `overflow.py`.
 """
 
 MAX_RUNNING_TURNS = 16
@@ -71,6 +72,7 @@ class TurnState(enum.Enum):
 class Item(msgspec.Struct, frozen=True, array_like=True, gc=False):
     item_id: str
     json: bytes
+    """Empty for the stub of a turn in `Document.overflow_ids`."""
     response_id: str = ""
     """The response whose turn has added the item, and which has a copy of it."""
 
@@ -107,6 +109,8 @@ class Document(msgspec.Struct, frozen=True):
     """The latest changes that must not apply twice, and the hashes of the latest erased turns."""
     removed_indexes: dict[bytes, int] = {}
     """The index that each of the latest removed items would have, by the hash of its ID."""
+    overflow_ids: tuple[str, ...] = ()
+    """The turns that may have a document of their own."""
     has_links: bool = False
     """Whether each appended turn's metro has its link. A write by release 0.9.0 resets it."""
     open_calls: dict[str, OpenCall] = {}
@@ -225,14 +229,27 @@ class Document(msgspec.Struct, frozen=True):
         return replace(self, unused_ids=(*self.unused_ids, response_id))
 
     def end_turn(self, response_id: str, items: Sequence[Item] | None) -> "Document":
-        """Append a pending turn's `items`. They are None if it has failed, and empty if absent."""
+        """Append a pending turn's `items`. They are None if it has failed, and empty if absent.
+
+        A turn that does not fit stays pending until `append_stub`.
+        """
         if self.get_turn_state(response_id) is not TurnState.PENDING:
             return self
+        if response_id in self.overflow_ids:
+            return self if items else self._begin_erasure(response_id)
+        if items and self.size_bytes + measure_items(items).size_bytes > MAX_APPENDED_BYTES:
+            return replace(self, overflow_ids=(*self.overflow_ids, response_id))
         document = self._unlist_turn(response_id)
         document = document if items else document.close_call(response_id)
-        if items is None or self.size_bytes + measure_items(items).size_bytes > MAX_APPENDED_BYTES:
+        if items is None:
             return replace(document, unused_ids=(*self.unused_ids, response_id))
         return replace(document, items=(*self.items, *items))
+
+    def append_stub(self, response_id: str) -> "Document":
+        if self.get_turn_state(response_id) is not TurnState.PENDING:
+            return self
+        stub = Item("", b"", response_id)
+        return replace(self._unlist_turn(response_id), items=(*self.items, stub))
 
     def forget_turns(self, response_ids: Collection[str]) -> "Document":
         """Unlist the unused turns whose responses have expired."""
@@ -252,14 +269,16 @@ class Document(msgspec.Struct, frozen=True):
             return self
         added_ids = (item.response_id for item in self.items if item.response_id)
         response_ids = [*added_ids, *self.pending_ids, *self.unused_ids, *self.erasing_ids]
-        return Document(self.created_at, {}, (), tuple(dict.fromkeys(response_ids)), True)
+        unique_ids = tuple(dict.fromkeys(response_ids))
+        return Document(self.created_at, {}, (), unique_ids, True, overflow_ids=self.overflow_ids)
 
     def finish_erasures(self, response_ids: Collection[str]) -> "Document":
         if not set(response_ids).intersection(self.list_erasing_ids()):
             return self
+        document = replace(self, overflow_ids=_remove_ids(self.overflow_ids, response_ids))
         if self.is_deleted:
-            return replace(self, pending_ids=_remove_ids(self.pending_ids, response_ids))
-        document = replace(self, erasing_ids=_remove_ids(self.erasing_ids, response_ids))
+            return replace(document, pending_ids=_remove_ids(self.pending_ids, response_ids))
+        document = replace(document, erasing_ids=_remove_ids(self.erasing_ids, response_ids))
         return document._record_changes(map(_hash_id, response_ids))
 
     def _begin_erasure(self, response_id: str) -> "Document":
@@ -307,10 +326,10 @@ class Document(msgspec.Struct, frozen=True):
         sizes = [measure_items(self.items), addition, *self.reserved_sizes.values()]
         has_count = sum(each.item_count for each in sizes) <= MAX_ITEM_COUNT
         if not has_count or sum(each.size_bytes for each in sizes) > MAX_ITEM_BYTES:
-            raise create_size_error()
+            raise _create_size_error()
 
 
-def create_size_error() -> RequestError:
+def _create_size_error() -> RequestError:
     message = (
         f"With its running turns, the conversation would exceed {MAX_ITEM_BYTES} bytes or "
         f"{MAX_ITEM_COUNT} items. Delete items, or start a new one."

@@ -7,13 +7,20 @@ from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
-from hearthline.archive.conversation_objects import TOMBSTONE, Action, ObjectCall, ObjectReply
+from hearthline.archive.conversation_objects import (
+    TOMBSTONE,
+    Action,
+    ObjectCall,
+    ObjectReply,
+    format_alias,
+)
 from hearthline.archive.encoding import DamagedObjectError, decode_object, encode_object
 from hearthline.protocol.errors import Failure, RequestError
+from hearthline.protocol.request_ids import parse_metro
 from hearthline.registry.key_proofs import KeyProof
 from hearthline.router import failures
 from hearthline.router.api.calls import Call
-from hearthline.router.api.conversations.document import Document
+from hearthline.router.api.conversations.document import Document, compute_digest
 from hearthline.router.requests.interfaces import RequestService
 from hearthline.runtime import Runtime
 
@@ -84,6 +91,19 @@ class DocumentStore:
         if not reply.is_written:
             raise RequestError(OVER_QUOTA)
 
+    async def create_unless_present(self, document: Document) -> None:
+        reply = await self._call_store(ObjectCall(Action.REPLACE, encode_object(document)))
+        if not (reply.is_written or (await self._call_store(ObjectCall(Action.READ))).version):
+            raise RequestError(failures.ARCHIVE_UNAVAILABLE)
+
+    def open_overflow(self, response_id: str) -> "DocumentStore":
+        """Open the document that has the turn's items. See `overflow.py`."""
+        metro = parse_metro(self.conversation_id.replace("conv_", "req_", 1)) or ""
+        alias = format_alias(metro, self._tenant, compute_digest(response_id.encode()).hex())
+        return DocumentStore(
+            self._service, self._runtime, self._tenant, alias, self._key, self._call, UpdateQueue()
+        )
+
     async def load_document(self, *, allows_deleted: bool = False) -> Document:
         document, _ = self._snapshot = await self._read_object()
         if document.is_deleted and not allows_deleted:
@@ -112,7 +132,7 @@ class DocumentStore:
             return update.result
         raise RequestError(update.result or _TOO_MANY_WRITERS)
 
-    async def discard_damaged_document(self) -> None:
+    async def discard_document(self) -> None:
         """Replace whatever is stored with a tombstone."""
         version = (await self._call_store(ObjectCall(Action.READ))).version
         if not (await self._call_store(ObjectCall(Action.REPLACE, TOMBSTONE, version))).is_written:
