@@ -22,5 +22,7 @@ With one of four routers paused, 6 of 18 concurrent requests were accepted, and 
 
 **Cost:** One round trip within the metro for each request of a tenant with a limit, and up to 0.14 s while the granting router is slow. The first version caused [K394](K394.md).
 
+A limit per minute has the same gap: a holder whose coordinator is paused uses its first allowance for up to 2 s. Three simulated pauses in 45 s let a tenant with 3.5 times its limit on tokens use 97 to 126% of it, and a test on real processes saw 133%.
+
 **Failed attempts:** None. For the rest, a router cannot know what a silent one has granted, so a router that answers only some calls and its standby can grant a burst each. Refusing meanwhile would break the same promise the other way, with
 `rate_limit_exceeded` below the limit.

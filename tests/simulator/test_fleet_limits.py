@@ -5,14 +5,18 @@ from unittest import mock
 
 import pytest
 
-from hearthline.archive.months import get_month
+from hearthline.archive.months import get_month, get_month_start
 from hearthline.billing.prices import Rates
+from hearthline.billing.spend import MetroCosts, get_period
 from hearthline.registry.account_changes import RecordReachedLimits, SetRateLimit
 from hearthline.registry.changes import SetRouting
 from hearthline.registry.routing import Routing
+from hearthline.router.billing.metering import SpendQuery
 from hearthline.router.catalogue import Catalogue
 from hearthline.router.limits import tenant_limits
 from hearthline.router.limits.holder import LeaseHolder
+from hearthline.router.limits.known_costs import KnownCosts
+from hearthline.router.limits.spend_ledger import SpendLedger
 from hearthline.testbed.fake_engine.config import MODEL
 from tests.support.expected_failures import check_setup, expect_failure
 from tests.support.journal_simulation import call_router
@@ -343,3 +347,45 @@ def test_decisions_of_a_tenant_are_spread_over_its_metro(
     assert len({call.args[0] for call in decisions.call_args_list}) == holder_count
     print("SHARE", kind, holder_count, share)
     assert 0.9 <= share <= 1.1 + (11 / 200 if kind == "requests_per_s" else 0)
+
+
+def test_single_request_far_below_a_spend_limit_costs_few_renewals_and_polls():
+    """K2144."""
+    fleet = LimitedFleet(1)
+
+    async def send_request():
+        await fleet.set_operator_limits(spend_limit_cents=1000)
+        await fleet.send_load(1, 20)
+        await asyncio.sleep(300)
+        with (
+            mock.patch.object(
+                SpendLedger, "renew_lease", autospec=True, side_effect=SpendLedger.renew_lease
+            ) as renewals,
+            mock.patch.object(
+                KnownCosts, "add_poll", autospec=True, side_effect=KnownCosts.add_poll
+            ) as polls,
+        ):
+            check_setup(await fleet.send_load(10, 0.1), "a request")
+            await asyncio.sleep(300)
+        return renewals.call_count + polls.call_count
+
+    assert fleet.run(send_request()) <= 15
+
+
+def test_new_month_does_not_subtract_the_last_bills_of_the_old_one():
+    """K2141."""
+    fleet = LimitedFleet(1)
+    ((router_id, router),) = fleet.cluster.routers.items()
+
+    async def read_costs():
+        now = fleet.cluster.runtime.get_wall_time()
+        router.clock_offset_s += get_month_start(month := get_month(now) + 1) - now - 25
+        await fleet.set_operator_limits(spend_limit_cents=1000)
+        await fleet.send_load(5, 5)
+        await asyncio.sleep(25)
+        query = SpendQuery(month, get_period(get_month_start(month) - 40), [["tenant/"]])
+        return await call_router(
+            fleet.cluster, router_id, lambda r: r.ingress.metering.read_spend("metro0", query)
+        )
+
+    assert fleet.run(read_costs()).costs == [MetroCosts(0, 0, 0)]

@@ -9,6 +9,7 @@ from typing import Annotated, NamedTuple
 import msgspec
 
 from hearthline.archive.meter import UsageMeter
+from hearthline.archive.months import get_month_start
 from hearthline.archive.totals import Totals
 from hearthline.billing.buckets import (
     MAX_RESULT_COUNT,
@@ -20,7 +21,7 @@ from hearthline.billing.buckets import (
     UsageQuery,
     add_results,
 )
-from hearthline.billing.spend import MetroCosts, sum_costs
+from hearthline.billing.spend import MetroCosts, get_period, sum_costs
 from hearthline.journal.archive_position import MAX_USAGE_DELAY_S, open_archive, read_journal_view
 from hearthline.journal.requests import RequestJournal
 from hearthline.journal.sessions import Membership
@@ -74,7 +75,7 @@ class _UsageAnswer(msgspec.Struct, frozen=True):
 
 
 class SpendQuery(msgspec.Struct, frozen=True):
-    month: int
+    month: Annotated[int, msgspec.Meta(ge=0, le=12_000)]
     period: int
     """The first period that `MetroCosts.settled` leaves out."""
     name_lists: list[list[str]]
@@ -216,11 +217,12 @@ class Metering:
     async def _answer_spend(self, query: SpendQuery, _: str) -> SpendAnswer:
         self._spend_read_at = self._runtime.get_time()
         meter = await self._wait_for_meter(_SPEND_TIMEOUT_S)
-        costs = []
+        # The month's costs lack the bills of earlier periods, so those must not be subtracted.
+        costs, period = [], max(query.period, get_period(get_month_start(query.month)))
         for name, *replaced_names in query.name_lists:
             # No holder of the limit counts a replaced key's requests, so all of those are settled.
             replaced = (meter.get_spend(each, query.month, sys.maxsize) for each in replaced_names)
-            costs.append(sum_costs([meter.get_spend(name, query.month, query.period), *replaced]))
+            costs.append(sum_costs([meter.get_spend(name, query.month, period), *replaced]))
         return SpendAnswer(costs, self._runtime.get_time() < self._scanned_at + MAX_SCAN_AGE_S)
 
     async def _refresh_meter(self, meter: UsageMeter) -> None:

@@ -337,6 +337,9 @@ class LeaseHolder:
         due = {}
         for quota, holding in list(self._holdings.items()):
             is_active = holding.is_active(now)
+            # After an outage, another coordinator needs the holding's state.
+            if isinstance(holding, SpendHolding) and not self._failed_metros:
+                is_active &= not holding.is_dispensable(now)
             if (
                 holding.report.finished_count
                 or holding.is_running_out

@@ -39,7 +39,7 @@ A request that commits later is counted by the next settlement.
 
 _IDLE_TIMEOUT_S = 90.0
 _CHECK_TIMEOUT_S = 12.0
-"""For a ledger without a holder. It allows for the costs of the requests that have just ended."""
+"""For a ledger without a lease. It allows for the costs of the requests that have just ended."""
 _MAX_POLLED_COUNT = 1000
 _SWEEP_INTERVAL_S = 2.0
 _POLL_CHECK_INTERVAL_S = 0.1
@@ -260,7 +260,10 @@ class SpendCoordinator:
             if not (ledger := self._ledgers.get(quota)):
                 continue
             limit, settlement = self._quotas.get_limit(quota), ledger.state.settlement
-            timeout_s = _IDLE_TIMEOUT_S if ledger.state.holders else _CHECK_TIMEOUT_S
+            is_open = any(each.has_lease for each in ledger.state.holders.values()) or (
+                ledger.state.holders and 2 * ledger.get_used() >= (limit or 0)
+            )
+            timeout_s = _IDLE_TIMEOUT_S if is_open else _CHECK_TIMEOUT_S
             if limit is None or now > ledger.reported_at + timeout_s:
                 del self._ledgers[quota]
                 continue
@@ -272,7 +275,8 @@ class SpendCoordinator:
             )
             is_urgent = settlement.billed < limit if is_recorded else is_near
             # A new meter needs a few seconds for its first complete answer, so polls back off.
-            interval_s = min(ledger.polled_at - ledger.created_at, _MAX_POLL_INTERVAL_S)
+            age_s = math.inf if ledger.has_settled else ledger.polled_at - ledger.created_at
+            interval_s = min(age_s, _MAX_POLL_INTERVAL_S)
             if is_urgent or now >= ledger.polled_at + interval_s:
                 self._unpolled_quotas[quota] = None
 

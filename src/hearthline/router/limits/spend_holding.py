@@ -20,6 +20,9 @@ LEASE_DURATION_S = 20.0
 
 _NEAR_LIMIT_SHARE = 0.9
 """From this share of the limit on, a request reserves the highest count of its prompt."""
+_LOW_USE_SHARE = 0.5
+_LOW_USE_IDLE_TIMEOUT_S = 5.0
+"""Below that share of the limit, a first allowance suffices, and costs no renewals."""
 _RISE_WEIGHT, _FALL_WEIGHT = 0.2, 0.05
 _MAX_PERIOD_COUNT = 64
 """While no period is settled, the oldest ones beyond this count are merged."""
@@ -84,6 +87,15 @@ class SpendHolding(Holding):
     def needs_early_renewal(self) -> bool:
         amount = self.lease.amount
         return self.lease.is_provisional or (amount > 0 and self._balance < amount / 2)
+
+    def is_dispensable(self, now: float) -> bool:
+        """Return whether the lease can be released before `IDLE_TIMEOUT_S`."""
+        return (
+            now > self.offered_at + _LOW_USE_IDLE_TIMEOUT_S
+            and self.lease.used + self.report.used < _LOW_USE_SHARE * (self._limit or 0)
+            and not self.lease.is_provisional
+            and not any(each.reservations for each in self._periods.values())
+        )
 
     def is_lease_due(self, amount: float) -> bool:
         is_below_limit = self.lease.used + self.report.used + amount <= (self._limit or 0)

@@ -74,6 +74,8 @@ class SpendLedger:
         self.revision = revision
         """The revision of `state` in the journal."""
         self.needs_write = False
+        self.has_settled = False
+        """Whether a poll since its creation was complete."""
         self.known_costs = KnownCosts()
         self.created_at = self.reported_at = now
         self.polled_at = self.hinted_at = -math.inf
@@ -188,7 +190,7 @@ class SpendLedger:
             billed = max(0, state.settlement.billed - polled.billed)
             cost = max(billed, cost - polled.settled)
             state.absent_costs = MetroCosts(billed, cost, cost)
-        state.absent_metros, state.is_known = absent_metros, True
+        state.absent_metros, state.is_known, self.has_settled = absent_metros, True, True
         polled = sum_costs([polled, state.absent_costs])
         self._set_settlement(
             Settlement(state.settlement.month, period, polled.settled, polled.billed)
