@@ -18,6 +18,7 @@
 | `test_stalled_router_starts_no_request_late` | 1 of 12 seeds of 0.9.0 had a late start. That was not traced |
 | `test_crashing_requests_fail_alone_and_their_tenant_is_stopped` | [K661](K661.md) |
 | `test_long_prompts_are_accepted_while_links_turn_gray` | 4 of 32 runs had one refusal ([K86](K86.md)) |
+| `test_long_prompts_of_a_burst_each_get_a_fast_gpu` | 3 of 150 runs had a late prompt ([K2193](K2193.md)) |
 | `test_retries_take_no_slots_from_first_attempts` | At one commit its shares differed by 2.1 and 2.6 points, against a limit of 2 |
 | `test_restored_journal_serves_no_older_outcome_while_the_object_store_is_down` | At one commit the deleted request got `request_deleted`, which is true, instead of `archive_unavailable` |
 

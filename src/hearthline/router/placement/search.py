@@ -29,6 +29,8 @@ _WINDOW_PER_GPU = 0.18
 _MIN_WINDOW = 12
 _MIN_WINDOW_OCCUPANCY = 0.1
 """The window grows as the metro empties, because slow replies then show gray links, not load."""
+_LATE_OFFER_COST = 0.5
+"""An offer that exceeds the lowest estimate by this much will probably miss the target."""
 _MIN_ROUND_SIZE = 2
 """Beyond this, a round sends only what fits the router's window of unanswered reservations.
 
@@ -292,7 +294,9 @@ class Search:
             if cost < max_cost and len(self._pending) - pending_count < max_size:
                 self._reserve_gpu(gpu, cost, now)
         if len(self._pending) == pending_count:
-            return not self._offer and self._start_round(max_cost, now)
+            # The few GPUs that could replace a late offer may be missing from one sample.
+            is_worth_a_sample = max_cost > self._lowest_cost + _LATE_OFFER_COST
+            return (not self._offer or is_worth_a_sample) and self._start_round(max_cost, now)
         self._round_size, self._is_round_extended = len(self._pending) - pending_count, False
         timeout_at = min(now + self._round_s, self._refuse_at)
         # On gray links, a round of the usual length would leave no time for a second one.
