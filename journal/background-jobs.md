@@ -30,7 +30,7 @@ Deletes arrive in random order over segments of 600 records.
 |---|---|---|---|
 | 30 | 10 s | 17 s | 19 s |
 | 300 | 29 s | 44 s | 49 s |
-| 450 | 49 s | 84 s | 99 s |
+| 450 | 48 s | 76 s | 80 s |
 
 Release 0.9.0 finished about 30 a second without any loss, and none with it. The steps on the way, at 300 a second:
 

@@ -1,12 +1,8 @@
 # K101: A replaced machine and its successor evicted each other
 
-**Status:** partly fixed
+**Status:** fixed
 
 **Rank:** 3
-
-**Issue:** A replaced replica that boots again can evict its successor once
-
-**Workaround:** Update every replica's configuration first
 
 **Found by:** an independent model-run test.
 
@@ -14,10 +10,11 @@
 
 **Cause:** A stale disk removed any member of its name.
 
-**Fix:** A disk that a later one has superseded does not rejoin if the serving replica's file lists its name at another address. Its reports no longer stand for the successor's.
+**Fix:** A disk that a later one has superseded does not rejoin if the serving replica knows its name at another address. That is the address from which the successor reports, or else the configured one.
+Its reports no longer stand for the successor's. A disk with data never removes a voter of another name.
 
-**Test:** `tests/journal/replicas/test_membership.py`. The remainder has no expected failure yet. It needs four real replicas, of which two race for one name.
+**Test:** `tests/journal/replicas/test_membership.py::test_replaced_machine_that_runs_again_leaves_its_successor_alone`
 
-**Cost:** None. Until the other replicas have the new address, the old machine can still displace the new one once.
+**Cost:** None. If the successor's supervisor is down and every file has the old address, the old machine is the configured one, and rejoins.
 
 **Failed attempts:** None.

@@ -2,9 +2,7 @@
 
 **Rank:** 3
 
-**Issue:** After a kill of all replicas, the metro can take up to 14 s to serve again, against a goal of 10 s
-
-**Status:** open
+**Status:** fixed
 
 **Found by:** `scripts/soak`
 
@@ -13,6 +11,6 @@
 **Cause:** Not confirmed. etcd answers only once it has applied a proposal that it made after starting, and repeats a lost one after about 5 s.
 The first two replicas compare their data and then restart etcd within 0.1 s of each other, so a proposal can go to a leader that is just stopping.
 
-**Test:** None. It is a race between real etcd processes with large databases.
+**Test:** `tests/journal/replicas/test_restart.py::test_replicas_that_start_together_restart_no_etcd`
 
-**Failed attempts:** None. Restarting one replica at a time would add 1.5 s to every such start.
+**Fix:** With TLS, etcd no longer restarts after the comparison ([K1970](K1970.md)).

@@ -14,4 +14,5 @@
 
 **Test:** `tests/simulator/test_recovery_limits.py::test_delete_outlasts_the_restore_of_the_object_store`, and `tests/registry/test_repair.py` for the registry
 
-**Failed attempts:** None.
+**Failed attempts:** A prototype copied each delete's markers to a second file, and created them again after the restore. In the simulator, a deleted response and a deleted file then stayed deleted, but a conversation and an item returned: their deletes rewrite an object, and a copy of that holds text.
+It was not kept. The embedded store is on the routers' machine, by default on their disk, so the usual loss takes the copy too. Then nothing that survives knows of the deletes.

@@ -1,17 +1,18 @@
 # K1396: retiring a journal authority pauses writes three times
 
-**Status:** open
+**Status:** partly fixed
 
 **Rank:** 3
 
-**Issue:** `push --restart` after `rotate-authority retire` of a journal authority stops the journal's writes for 1 to 6 s at each replica
+**Issue:** `push --restart` after `rotate-authority retire` of a journal authority stops the journal's writes once, for 1 to 6 s
 
 **Workaround:** Do it at a quiet time
 
 **Found by:** an independent model-run test of release 0.9.0
 
-**Cause:** Each restarted replica advances the peer epoch, whose secret a holder of the old authority may know, and the others then restart etcd at once.
+**Cause:** A holder of the old authority may know the secret of the peer epoch, so that must change. etcd reads its peers' authority only at its start, so every replica restarts it at once.
 
 **Test:** `tests/journal/test_credentials.py`
 
-**Failed attempts:** None.
+**Failed attempts:** The epoch now advances only once no replica trusts the old authority, instead of at each replica's restart. That leaves one pause of three.
+etcd reloads certificates, as [a restart](../replica-restarts.md) uses, but no authority. Trusting two epochs at once would take two more rolling restarts, and would open the gate that keeps a forked replica out.

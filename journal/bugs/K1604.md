@@ -14,4 +14,6 @@
 
 **Test:** `tests/simulator/test_recovery_limits.py::test_running_request_outlasts_a_recovery_that_loses_no_write`
 
-**Failed attempts:** None.
+**Failed attempts:** A prototype resumed the requests if every router with a session in the recovered journal had seen no later commit. The expected failure then passed.
+But a router can start within the lost commits. In the simulator, one did so, adopted a paused router's request, completed it and died. The survivors saw exactly what they see without a loss, and the prototype generated the answer a second time.
+So no survivor can show that nothing was lost. The same router can have delivered a `store: false` text.

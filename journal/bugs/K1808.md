@@ -14,4 +14,5 @@
 
 **Test:** `tests/simulator/test_renamed_metro.py::test_homes_serve_their_renamed_metro`
 
-**Failed attempts:** None.
+**Failed attempts:** A prototype let the routers admit the homes of their earlier name. In the simulator, 0 of 20 calls were then served. By reading, an agent closes the links of a metro that its stored directory does not list as its own or a neighbour.
+It also renews its certificate only through its own metro. Agents of release 0.9.0 do both, so no change of the routers suffices.

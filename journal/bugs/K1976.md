@@ -1,10 +1,6 @@
 # K1976: A returning replica's checks delay commits
 
-**Issue:** While a replica returns, the others hash their data up to seven times. Each hash stops keyed requests' commits for 0.2 to 0.8 s, so up to 20 streams are late or get 503
-
-**Workaround:** Run five replicas, so that two can confirm a commit while a third hashes
-
-**Status:** open
+**Status:** fixed
 
 **Rank:** 3
 
@@ -16,6 +12,8 @@
 **Cause:** etcd applies no write while it hashes. The source of each of a voter's two copies is compared with a second replica, and the new data with every other. With one of three replicas absent, a confirmed commit needs both others.
 The 4 s had further causes, which [compaction.md](../compaction.md#stalls-under-a-large-batch) removes: long batches of a compaction, and periodic comparisons without a spare voter.
 
-**Test:** None. The stall is a time on real processes.
+**Test:** `tests/journal/replicas/test_restart.py` counts etcd's hashes, and `tests/journal/replicas/test_database_file.py` checks the file's.
 
-**Failed attempts:** None. The supervisor's scan reads a running replica's file without blocking it, and could compute the digest. That needs a new message between supervisors, and an answer for those of release 0.9.0.
+**Fix:** The supervisors [hash the files](../replica-restarts.md#the-comparison) instead, which blocks no write. etcd's hash decides only if those differ, or beside a supervisor of release 0.9.0.
+
+**Cost:** A comparison waits for a running compaction. `journal status` and `journal backup` still use etcd's hash, once for each run.

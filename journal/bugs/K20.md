@@ -4,7 +4,7 @@
 
 **Rank:** 2
 
-**Issue:** After the restore of a lost embedded object store, the usage export can repeat records of files that were moved away
+**Issue:** After the restore of a lost embedded object store, the usage export can repeat the requests of the backup's last seconds, and more if `FILE.checkpoint` was moved away
 
 **Workaround:** Drop records with the same `request_id` and `is_adjustment`
 
@@ -12,13 +12,12 @@
 
 **Symptom:** A backup older than the current file yielded records that earlier files had.
 
-**Cause:** Only the current file was searched. A stale cursor could also match by its six-digit checksum.
+**Cause:** The restored store lacks the acknowledgements since its backup, and the restored journal archives its unarchived outcomes again.
 
-**Fix:** The export also searches the other files of the directory whose checkpoints show acknowledged records of that period, and compares
-the journal's ID ([K134](K134.md)). It cannot know files that were moved away. For those that only 0.7.0 wrote, see [K272](K272.md).
+**Fix:** A restore records where the backup's log ends. Each checkpoint holds its last acknowledgement, and an export without a valid cursor first repeats those of its directory, up to that end.
 
-**Test:** `tests/journal/test_usage_export.py::test_recovery_skips_and_repeats_no_record`. `test_export_repeats_no_record_of_a_moved_file_after_a_restore` shows that the restore of a journal alone repeats nothing of a moved file. `test_export_repeats_no_record_after_the_loss_of_the_object_store` is the expected failure.
+**Test:** `tests/journal/test_usage_export.py::test_export_repeats_no_record_after_the_loss_of_the_object_store`, whose case without the checkpoint is the expected failure
 
-**Cost:** After a restore, each page with old records reads those files.
+**Cost:** One more write of the checkpoint for each acknowledgement.
 
-**Failed attempts:** None.
+**Failed attempts:** The fix above leaves the rest. Without a checkpoint, nothing that survives knows of the export. The outcomes that were unarchived at the backup were in lost log entries, whose export only the moved files show; skipping them could lose a bill instead.

@@ -20,4 +20,5 @@
 
 **Cost:** None.
 
-**Failed attempts:** None was made.
+**Failed attempts:** Waits of 0.5 and 15 s, and of none, lost no write in 300 runs of the model. Since no wait at all passed too, the model does not show their benefit.
+Whatever the timeout, a witness that answers just after it is the same to the replica as a dead one, and the replica then votes with a rolled-back disk.

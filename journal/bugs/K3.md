@@ -26,7 +26,7 @@
 **Why it remains:** If the routers that saw the writes are silent while others answer, the disks and messages are those of a run without the writes, in which a majority and a router must serve.
 A replica that keeps running beside the rolled-back one takes part in no comparison of logs. [The design](../cold-start.md) has both arguments.
 
-**Test:** `tests/journal/replicas/test_unwitnessed_rollback.py`, `tests/journal/test_witness_files.py` and `tests/journal/test_recovery_rules.py`. The remainder has no expected failure: it needs real replicas, a rolled-back disk and an election that the lagging pair wins.
+**Test:** `tests/journal/replicas/test_unwitnessed_rollback.py`, `tests/journal/test_witness_files.py` and `tests/journal/test_recovery_rules.py`. The first has the expected failure.
 
 **Cost:** After a power cut that includes the routers, a bare majority waits 30 s for one more replica. A regression stops the journal until an operator acts.
 

@@ -2,7 +2,7 @@
 
 **Rank:** 1
 
-**Issue:** If the leader is lost while a majority's fsyncs take over 0.3 s, the journal stops for about 50 times an fsync's duration
+**Issue:** If the leader is lost while a majority's fsyncs take over 0.3 s, the journal stops for about 12 times an fsync's duration, or 30 times if only one remaining replica is slow and it lags
 
 **Workaround:** Raise `election_timeout_ms`
 
@@ -15,24 +15,30 @@
 **Cause:** Unlike in [K26](K26.md), etcd committed nothing: its metrics showed no leader, and one fsync every 0.7 s. A voter syncs its vote before it responds, and a candidate starts another
 term after 200 to 400 ms. After a leader's kill, elections succeeded in 9 of 9 runs with fsyncs of 0.15 to 0.3 s, and within 15 s in none of 9 with 0.35 to 1.1 s. A leader usually keeps its role on such disks, which hid the bug.
 
-**Fix:** After ten fsyncs without a leader or a commit, while any replica's fsyncs exceed `election_timeout_ms`, a supervisor restarts etcd with four times that fsync time as its timeout, up to 10 s.
-If the fsyncs exceed 1.6 times the timeout, it waits only for one fsync and 2 s. The count alone made the second replica wait for the first one's restart, because a lone replica starts no election.
-Once all disks have been fast for 15 s times its position in `replicas`, and a majority votes without it, it restarts etcd with the configured timeout.
+**Fix:** etcd reads its timeout only at its start, but counts it in ticks, and drops those that it misses. So after one fsync without a leader, each supervisor suspends etcd for most of the time, until the first commit.
+That makes the timeout three fsyncs (`replica/election_clock.py`). A slow leader also keeps its role if its successor would need a slow follower.
 
+If that does not apply, or fails for 16 fsyncs, a supervisor restarts etcd with four times the fsync time as its timeout, up to 10 s.
+Once all disks have been fast for 15 s times its position in `replicas`, and a majority votes without it, it restarts etcd with the configured timeout.
 etcd serves no metrics before its first election. Until then, the supervisors use the durations of their own state writes, which they exchange.
 
-Still open: the outage under Cost. It is now nearly all the restart: the log's check, and etcd's two starts. etcd reads its timeout only at its start.
+| Time from the leader's kill to the first commit, with fsyncs of | 0.35 s | 0.6 s | 1.1 s |
+|---|---|---|---|
+| Release 0.9.0 | 26 s | | 98 s |
+| An earlier restart | 18 s | 31 s | 60 s |
+| [One etcd process](../replica-restarts.md) for that restart | 12.5 s | 16.5 s | 32 s |
+| The slowed clock, in six runs | 4.0 to 5.2 s | 7.0 to 7.7 s | 10 to 16 s |
 
-**Test:** `tests/journal/replicas/test_slow_disk.py::test_leader_is_elected_although_each_fsync_exceeds_the_election_timeout` and `tests/journal/test_election_timeout.py`.
-`tests/journal/replicas/test_slow_start.py` covers a start, and the last assertion of the first test shows the open part.
+An election and a commit take at least four consecutive fsyncs.
 
-**Cost:** The outage still lasts 18 s with fsyncs of 0.35 s, 31 s with 0.6 s and 60 s with 1.1 s (one run each; 0.9.0 had 26 s and 98 s for the first and the last), and longer if a supervisor restarts too. Open calls can therefore still get `journal_unavailable`.
-Each restart loads the database twice, which can prolong an outage whose disks recover meanwhile; only small databases were measured. Until the timeout is lowered, a leader's death takes that long to detect.
-The restarts that lower it are staggered but not locked, so two can coincide and stop writes until one has ended.
+**Test:** `tests/journal/replicas/test_slow_disk.py`, which also has the open part, `tests/journal/replicas/test_slow_start.py` and `tests/journal/test_election_timeout.py`.
+The testbed's delayed fsync used to restart at each signal. It now ends only with SIGKILL, like a real one.
 
-**Failed attempts:** A timeout of 1,000 ms elected a leader in 3 to 11 s with fsyncs of 0.35 to 1.1 s. As the default, it would lengthen every failover on fast disks from 0.25 s to over 1 s, which is a call's timeout.
+**Cost:** Open calls can still get `journal_unavailable`. After a restart, a leader's death takes longer to detect until the timeout is lowered.
+The restarts that lower it are staggered but not locked, so two can coincide. An independent model-run test saw one stop writes for 4.3 s beside a paused etcd.
 
-Followers that raise their timeouts one at a time, while a leader still exists, did not help. With fsyncs of 0.35 s, the leader lost its role 3 s after the first follower had stopped, so the precaution itself stopped writes for 18.6 s.
-With 0.6 s, no follower had restarted after 44 s, when the leader lost its role by itself. In both runs, a later kill of the leader left no gap of over four fsyncs and a second. That change was not kept.
+**Failed attempts:** If one of two remaining replicas is slow, it wins by itself in 2 to 3.5 s, unless its log is shorter. Then the fast one must win, and resigns while it waits for its only follower.
+Three ways to slow only the fast one's clock, so that it passes on its entries and then yields, took 14 to 40 s, against 11 to 20 s for the restart. So that case still restarts etcd.
 
-An independent model-run test saw once that the restart that lowers the timeout stopped writes for 4.3 s beside a paused etcd.
+A timeout of 1,000 ms elected a leader in 3 to 11 s with fsyncs of 0.35 to 1.1 s. As the default, it would lengthen every failover on fast disks from 0.25 s to over 1 s, which is a call's timeout.
+Followers that raised their timeouts one at a time, while a leader still existed, made that leader lose its role, and stopped writes for 18.6 s.

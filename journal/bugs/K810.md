@@ -16,6 +16,7 @@
 - It could make itself the only voter, or hide every claim, by rewriting `claims/homes`. A metro now keeps its salt and the known journals, and takes the voters from the signed forwarding table.
 - It could drop the earlier voters for 26 hours after a change of metros. A metro now drops a set only for settlements that their own metros have signed, and restores the others.
 - It could add voters, so that keyed calls got 503. A metro now removes new sets while the signed table is unchanged and all its metros have journals.
+- It could stop every change of voters with a forged `routing_version`. A metro now reads the registry's log, and ignores a version that this lacks.
 - Its homes got any metro's prompts ([K1373](K1373.md)), and the exporter's token opened any metro ([K1382](K1382.md)).
 
 **Cause:** Each remaining power follows from another promise.
@@ -25,12 +26,13 @@
 - *Limits.* Only a metro sees the work of its homes, so nobody can check its reports of use. The limits themselves stay as they were set.
 - *Its neighbours' prompts.* A metro enrols its own homes, and neighbours share their homes.
 
-Three windows in `claims/homes` are not shown to be limits. A metro accepts added voters when it first applies a new table, and while a listed metro has never started: it keeps no earlier table to check them against.
-A new metro trusts its first read, until another restores the object about 2 s later. A forged `routing_version` delays a change of voters.
-Deriving the voters from the registry's log would end all three, but routers of 0.9.0 cannot decode such entries.
+Two windows in `claims/homes` are not shown to be limits. A metro accepts added voters when it first applies a new table, and while a listed metro has never started: it keeps no earlier table to check them against.
+A new metro trusts its first read, until another restores the object about 2 s later.
+Deriving the voters from the registry's log would end both, but routers of 0.9.0 cannot decode such entries.
 
 **Cost:** A router of 0.9.0 signs nothing, so a change of metros settles only once every metro is upgraded.
 
-**Test:** `tests/simulator/test_key_voters.py`
+**Test:** `tests/simulator/test_key_voters.py`, which has the first window as an expected failure
 
-**Failed attempts:** [The design](../stolen-routers.md) has the rejected options.
+**Failed attempts:** [The design](../stolen-routers.md) has the rejected options. For the first window, a prototype refused each new set that the present table could not have produced. That stopped a single forged write.
+But a metro that has missed a table must take that table's set later, when the others restore it. In the simulator, a thief that wrote a valid set above its forged one, and then wrote both again, got through in the same way.

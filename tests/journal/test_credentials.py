@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from hearthline.protocol.link import Identity, Role
 from hearthline.protocol.pki.authority import Authority, generate_key, write_credentials
 from hearthline.replica import credentials, rules
+from tests.support.expected_failures import expect_failure
 from tests.support.replica_states import create_states, decide_action
 
 
@@ -40,3 +41,11 @@ def test_epoch_advances_once_no_replica_trusts_a_retired_authority(trusted, shou
     )
     view = {"check": rules.Check.VERIFIED, "authority_fingerprints": {"new"}, "reports": reports}
     assert (decide_action(own, others, **view) == rules.AdvanceEpoch()) == should_advance
+
+
+@expect_failure("K1396: etcd reads the authority of a new peer epoch only at its start")
+def test_retired_authority_restarts_no_running_etcd():
+    own, *others = create_states()
+    own = replace(own, authority_fingerprints=frozenset(("old", "new")))
+    view = {"check": rules.Check.VERIFIED, "authority_fingerprints": {"new"}}
+    assert decide_action(own, others, is_etcd_running=True, **view) == rules.Run()

@@ -142,3 +142,11 @@ def test_backup_keeps_ignoring_sighup(tmp_path, monkeypatch):
     finally:
         signal.signal(signal.SIGHUP, previous)
     assert handlers == [signal.SIG_IGN]
+
+
+def test_journal_that_an_older_release_has_restored_can_be_backed_up(tmp_path):
+    """K2233."""
+    arguments = write_journal(path := tmp_path / "journal.db")
+    with contextlib.closing(sqlite3.connect(path)) as journal:
+        journal.execute("CREATE TABLE store_location AS SELECT '' AS path")
+    invoke_command("journal", "backup", *arguments, "--s3")

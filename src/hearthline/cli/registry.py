@@ -24,16 +24,18 @@ def restore_entries(metros: list[MetroClient]) -> None:
     Routers that have applied other entries then follow that log, and add their revocations to it.
     """
     routers = [(metro, url) for metro in metros for url in metro.admin_urls]
+    # The log is the whole fleet's, and a new entry after a shorter mirror's would fork it.
+    sources = [(metro, url) for metro in _admin.list_all_metros() for url in metro.admin_urls]
     errors: dict[str, None] = {}
     try:
-        entry_count, metro, url = _find_longest_mirror(routers)
+        entry_count, metro, url = _find_longest_mirror(sources)
     except AdminError:  # Every mirror may be of an earlier log than the one that routers follow.
         metro, url = routers[0]
         with contextlib.suppress(AdminError):
             errors = _leave_forks(
                 routers, metro.call_router(url, "/registry/head", LogHead).position
             )
-        entry_count, metro, url = _find_longest_mirror(routers)
+        entry_count, metro, url = _find_longest_mirror(sources)
     remaining, restored_count = MirrorRange(entry_count), 0
     while remaining.end_number:
         remaining = metro.call_router(url, "/log-mirror", MirrorRange, remaining)

@@ -194,6 +194,7 @@ def back_up_sqlite(sqlite_path: Path, output_path: Path, location: str | None = 
         with _open_database(path) as copy:
             query = "SELECT value FROM entries WHERE key = ?"
             (stored,) = copy.execute(query, [keys.OBJECT_STORE]).fetchone() or (None,)
+            copy.execute("DROP TABLE IF EXISTS store_location")  # A restore by 0.9.0 keeps it.
             copy.execute("CREATE TABLE store_location AS SELECT ? AS path", [location])
         if store_path.is_file():
             add_objects(store_path, path, _decode_identity(stored))

@@ -63,7 +63,7 @@ async def test_slow_disk_that_no_majority_needs_does_not_raise_the_timeout(tmp_p
         assert "--election-timeout=500" in psutil.Process(status.etcd_pid).cmdline()
 
 
-@expect_failure("K533: etcd starts four times", raises=TimeoutError)
+@expect_failure("K533: each check of a start is a series of commits", raises=TimeoutError)
 async def test_replicas_on_slow_disks_serve_within_30_seconds_of_a_power_cut(tmp_path):
     with contextlib.closing(ReplicaGroup(tmp_path, 3, election_timeout_ms=3000)) as group:
         group.enable_fsync_delays()
