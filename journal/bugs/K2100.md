@@ -10,8 +10,8 @@
 
 **Cause:** A reservation that lacked KV cache held none, so each smaller one took the space that became free.
 
-**Fix:** A GPU remembers such a moved request for a second, and declines new work that would take its space. Small requests still pass while much larger streams exclude it anyway. The same load now restarts it after 7.4 s.
+**Fix:** After a failed search, the router names one GPU ([K2170](K2170.md)). That remembers the request for a second, and declines new work that would take its space. Small requests still pass while much larger streams exclude it anyway.
 
-**Test:** `test_new_work_leaves_the_kv_cache_to_a_moved_request_that_waits` and the next one in `tests/node/test_engine_sizes.py`
+**Test:** `tests/simulator/test_kv_cache_turns.py`, and `test_new_work_leaves_the_kv_cache_to_a_moved_request_that_waits` and the next one in `tests/node/test_engine_sizes.py`
 
-**Cost:** New requests can get 429 while the cache drains: 13 of 49 in that run. The fix is in the agent.
+**Cost:** That GPU takes no new work until enough of its streams have ended. With no other GPU, new requests get 429 meanwhile. Both the router and the agent need this release.

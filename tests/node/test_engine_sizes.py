@@ -32,6 +32,7 @@ from tests.support.node_scheduling import FLEX
 from tests.support.watchdog import create_managed_home
 
 MANAGED = {"model_path": Path("model"), "active_watts": 300, "slots": 0}
+WAITING_MOVE = {"priority": Priority.ACCEPTED, "keeps_turn": True}
 SMALL_CACHE = {"slots": 8, "kv_cache_tokens": 20_000, "prefill_tokens_per_s": 1_000_000}
 
 
@@ -185,7 +186,7 @@ async def test_new_work_leaves_the_kv_cache_to_a_moved_request_that_waits(home):
     """K2100."""
     for _ in range(2):
         await start_stream(home, 1500)
-    assert isinstance(home.router.reserve(14_000, priority=Priority.ACCEPTED), Decline)
+    assert isinstance(home.router.reserve(14_000, **WAITING_MOVE), Decline)
     await sleep(0.8)
     assert isinstance(home.router.reserve(1000), Decline)
     await sleep(0.3)
@@ -195,7 +196,7 @@ async def test_new_work_leaves_the_kv_cache_to_a_moved_request_that_waits(home):
 @with_home(engine_keys=SMALL_CACHE)
 async def test_small_request_passes_a_moved_one_that_waits_for_a_large_stream(home):
     await start_stream(home, 6000)
-    assert isinstance(home.router.reserve(14_000, priority=Priority.ACCEPTED), Decline)
+    assert isinstance(home.router.reserve(14_000, **WAITING_MOVE), Decline)
     assert isinstance(home.router.reserve(4000), Decline)
     assert isinstance(home.router.reserve(1000), Pull)
 

@@ -340,6 +340,8 @@ class Reserve(Fields, frozen=True, tag=7):
     """The crashes of a suspect, which decide what work it may run beside."""
     tenant_key: int = 0
     """A hash that tells tenants apart, or 0 for `Priority.FLEX`."""
+    keeps_turn: bool = False
+    """Whether new work must leave this moved request the KV cache that becomes free."""
 
 
 class Pull(Fields, frozen=True, tag=8):

@@ -131,7 +131,7 @@ class SlotLedger:
         self._expire_holds(now)
         if pull := self._try_pull(reservation, now):
             return pull
-        if message.priority is Priority.ACCEPTED:
+        if message.keeps_turn:
             self._record_waiting_move(gpu, job, now)
         states = self.get_states(now)
         allowed_slots = states[gpu.index].allowed_slots

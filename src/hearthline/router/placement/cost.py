@@ -43,7 +43,6 @@ class CostModel:
     """Computes one request's cost on each GPU, and chooses the GPUs that a round asks."""
 
     __slots__ = (
-        "_asked_gpus",
         "_duration_weight",
         "_energy_weight",
         "_flex_weight",
@@ -58,6 +57,7 @@ class CostModel:
         "_sampler",
         "_short_tokens",
         "_slot_reserve_fraction",
+        "asked_gpus",
         "cached_tokens",
         "demand",
         "lag_s",
@@ -114,7 +114,7 @@ class CostModel:
         self._occupancy = occupancy
         self._metro_risk = metro_risk
         self._flex_weight = 0.0
-        self._asked_gpus: set[Gpu] = set()
+        self.asked_gpus: set[Gpu] = set()
         self._inflow_weight = parameters.INFLOW_WEIGHT / pool.reference.mean_prefill_rate**2
         self._short_tokens = self._sampler.short_tokens
         prefill_share = min(1.0, demand.prompt.token_count / self._short_tokens)
@@ -259,7 +259,7 @@ class CostModel:
                     rank += _OTHER_PARTITION_COST * self._occupancy
                 if gpu in rare_holders:
                     rank = 0.0
-                elif gpu in self._asked_gpus:
+                elif gpu in self.asked_gpus:
                     # Reports omit the holds that spoiled its answer, and half of those are granted.
                     rank, failure_probability = rank + 0.5, max(failure_probability, 0.5)
                 candidates.append((rank, gpu, cost, failure_probability))
@@ -277,7 +277,7 @@ class CostModel:
                     break
             elif probability < _SINGLE_PROBE_FAILURE_PROBABILITY and may_ask_one:
                 break
-        self._asked_gpus.update(costs)
+        self.asked_gpus.update(costs)
         return costs
 
     def _estimate_offer(self, gpu: Gpu, now: float) -> tuple[float, float, float] | None:

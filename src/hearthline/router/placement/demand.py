@@ -77,6 +77,8 @@ class Demand:
     crashes: CrashHistory | None = None
     required_gpu: Gpu | None = None
     """The only GPU to ask, even if its home is withheld."""
+    turn_gpu: Gpu | None = None
+    """The one GPU that a moved request asks in every search, with `Reserve.keeps_turn`."""
     deadline_rtt_s: float = math.inf
     """The round trip that a default deadline allows for. Infinite for any other deadline."""
 

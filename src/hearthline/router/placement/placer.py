@@ -185,9 +185,11 @@ class Placer:
         search.advance()
 
     def _handle_move_result(self, waiter: Waiter, offer: Reservation | None) -> None:
-        waiter.search = None
+        search, waiter.search = waiter.search, None
         if offer:
             waiter.handle_result(offer)
         else:
+            if isinstance(search, Search):
+                waiter.demand.turn_gpu = search.select_turn_gpu()
             # By age, requests that no GPU takes would keep the later ones from searching.
             self._moves.add_waiter(waiter, queued_at=self.get_time())

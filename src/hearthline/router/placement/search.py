@@ -127,6 +127,13 @@ class Search:
             self._timer.cancel()
         self._pending, self._offer, self._timer, self._handle_result = {}, None, None, None
 
+    def select_turn_gpu(self) -> Gpu | None:
+        """Return `Demand.turn_gpu` for the next search. Other moves tend to select the same one."""
+        if (gpu := self._demand.turn_gpu) and self._costs.pool.is_usable(gpu):
+            return gpu
+        gpus = [each for each in self._costs.asked_gpus if self._costs.pool.is_usable(each)]
+        return min(gpus, key=lambda each: (not each.node.is_local, each.id_hash), default=None)
+
     def handle_pull(self, reservation: Reservation, pull: Pull) -> None:
         if not self._record_answer(reservation, is_pending=False):
             return
@@ -286,6 +293,8 @@ class Search:
         self._round_count = min(self._round_count + 1, parameters.ROUND_COUNT)
         self._contention = 0
         costs = self._costs.choose_gpus(excluded, self._round_count, now, rng)
+        if (turn_gpu := self._demand.turn_gpu) and not self._reservation_count:
+            costs = {turn_gpu: max(costs.values(), default=0.0), **costs}
         gpus = self._costs.pool.local
         window = max(_MIN_WINDOW, _WINDOW_PER_GPU * len(gpus.partition_index.speeds))
         window /= max(gpus.occupancy, _MIN_WINDOW_OCCUPANCY) ** 2
@@ -342,6 +351,7 @@ class Search:
                 int(1000 * parameters.RESERVED_BACKLOG_S) if is_reserved else None,
                 demand.crashes,
                 compute_tenant_key(demand.tenant),
+                gpu is demand.turn_gpu,
             )
         )
 
