@@ -187,8 +187,10 @@ class Supervisor:
         if not isinstance(decision, rules.Wait):
             return decision, view
         self._replica.set_phase(Phase.WAITING, decision.reason)
-        if decision.needs_router or view.regression or self._exchange.state.stale_reason:
-            await self._runner.stop_etcd()  # Otherwise the etcd that has checked the log waits too.
+        # The etcd that has checked the log waits too, unless its addresses or files are needed.
+        is_recovery = view.regression or any(each.is_recovering for each in view.reports.values())
+        if decision.needs_router or is_recovery or self._exchange.state.stale_reason:
+            await self._runner.stop_etcd()
         await asyncio.sleep(_RETRY_INTERVAL_S)
         if decision.needs_router:
             # A router that has lost its own state knows only etcd's addresses.
