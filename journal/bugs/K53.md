@@ -14,7 +14,7 @@
 
 **Cause:** In each case the node lacked the control or the information.
 
-**Fix:** With `watchdog = "off"`, only the testbed's fake engines get work. Every 2 s the watchdog reads the enforced power limit of the NVIDIA GPUs that each engine's processes use. If that exceeds `idle_watts` plus `active_watts`, agent and watchdog count it instead ([power-lease.md](../power-lease.md#configured-watts-that-are-too-low)). On real processes with a mock `nvidia-smi`, a home whose limit was 1 W above its budget offered no slot, and served again at 1 W more. No GPU was available for a test.
+**Fix:** With `watchdog = "off"`, only the testbed's fake engines get work. Every 2 s the watchdog reads the enforced power limit of the NVIDIA GPUs that hold each engine's model. If that exceeds `idle_watts` plus `active_watts`, agent and watchdog count it instead ([power-lease.md](../power-lease.md#configured-watts-that-are-too-low)). On real processes with a mock `nvidia-smi`, a home whose limit was 1 W above its budget offered no slot, and served again at 1 W more. No GPU was available for a test.
 
 **Test:** `tests/node/test_power_limits.py`, whose last test shows the open part; `tests/node/test_limit_changes.py::test_real_engine_gets_no_work_without_a_watchdog`
 

@@ -17,6 +17,7 @@ from hearthline.protocol.control_tokens import (
     replace_texts,
 )
 from hearthline.protocol.engine_request import rebuild_request
+from hearthline.protocol.errors import RequestError
 from hearthline.protocol.history import PromptError, build_sample, rewrite_history
 from tests.support.engine_calls import TOOLS, adapt_request, build_request
 from tests.support.expected_failures import expect_failure_if
@@ -209,3 +210,9 @@ def test_unknown_server_gets_its_own_answer_as_history():
 def test_default_penalty_of_a_model_excludes_no_llama_server(penalty, expected):
     request = rebuild_request(build_request(presence_penalty=penalty), ())
     assert extract_features(request, {"presence_penalty": 1.5}).capabilities == (expected,)
+
+
+def test_tool_without_a_name_is_refused():
+    request = build_request(tools=[{"type": "function", "function": {"name": ""}}])
+    with pytest.raises(RequestError, match="`name` is empty"):
+        rebuild_request(request, ())

@@ -22,7 +22,7 @@ from tests.support.watchdog import with_busy_home
 
 SCRIPT = """#!/bin/sh
 case $1 in
-    --query-compute-apps=gpu_uuid,pid) cat "{directory}/processes" ;;
+    --query-compute-apps=gpu_uuid,pid,used_memory) cat "{directory}/processes" ;;
     --query-gpu=uuid,enforced.power.limit) cat "{directory}/limits" ;;
     *) exit 2 ;;
 esac
@@ -55,7 +55,9 @@ async def test_limit_is_the_sum_of_the_gpus_of_the_engines_processes(
     monkeypatch.setattr(power_limits, "_POLL_INTERVAL_S", 0.01)
     engine = SimpleNamespace(process=psutil.Process(), record=EngineRecord())
     with subprocess.Popen(["cat"], stdin=subprocess.PIPE) as worker:
-        processes = f"GPU-a, {os.getpid()}\nGPU-b, {worker.pid}\nGPU-c, 1\nGPU-d, {worker.pid}\n"
+        rows = [("a", os.getpid(), 9000), ("b", worker.pid, 4000), ("d", worker.pid, 4000)]
+        rows += [("c", 1, 9000), ("c", worker.pid, 300)]
+        processes = "".join(f"GPU-{name}, {pid}, {size_mib}\n" for name, pid, size_mib in rows)
         limits = "GPU-a, 350.00\nGPU-b, 200.50\nGPU-c, 450.00\nGPU-d, [N/A]\n"
         set_gpus(processes=processes, limits=limits)
         task = asyncio.create_task(power_limits.watch_power_limits(build_node_config(), [engine]))
@@ -91,7 +93,7 @@ def test_home_offers_no_slot_while_its_gpus_limit_exceeds_the_budget(set_gpus, c
     config = load_node_config(cluster.state_directory / "local-node-0" / "node.toml")
     cluster.set_power("local-node-0", 5000)
     wait_until(count_allowed_slots)
-    set_gpus(processes=f"GPU-a, {int(config.engines[0].pid_path.read_text())}\n")
+    set_gpus(processes=f"GPU-a, {int(config.engines[0].pid_path.read_text())}, [N/A]\n")
     set_gpus(limits="GPU-a, 5001.00\n")
     wait_until(lambda: not count_allowed_slots())
     cluster.set_power("local-node-0", 5001)

@@ -11,7 +11,15 @@ from hearthline.node.config import EngineConfig
 from hearthline.node.updates.state import TrialRecord, UpdateState, have_same_effect
 from hearthline.node.updates.targets import Targets
 from hearthline.release.messages import Failure, HomeReport
-from hearthline.release.plan import Artifact, Component, HomeTraits, Plan, Profile, Rollout
+from hearthline.release.plan import (
+    Artifact,
+    Component,
+    HomeTraits,
+    Plan,
+    Profile,
+    Rollout,
+    parse_newest_number,
+)
 from hearthline.router.rollouts.phases import Coordinator, HomeView
 from hearthline.router.rollouts.records import FleetState, Progress, Speed
 from tests.support.node import build_node_config
@@ -182,7 +190,7 @@ class Metro:
                 self.progress.is_final = self.progress.is_complete and not self.is_stopped
 
 
-@pytest.mark.parametrize("seed", range(30))
+@pytest.mark.parametrize("seed", [*range(30), 322, 599, 1497, 2346])
 def test_every_home_reaches_the_installation_that_the_plan_names(seed):
     metro = Metro(seed, MODELS * 4)
     metro.start_rollout()
@@ -195,7 +203,8 @@ def test_every_home_reaches_the_installation_that_the_plan_names(seed):
     metro.run_steps(200)
     for node_id, home in metro.homes.items():
         result = metro.progress.results.get(node_id)
-        is_old = metro.is_stopped or (result and result.reason)
+        is_final = parse_newest_number(home.state.final_id or "") == len(metro.plan.rollouts)
+        is_old = metro.is_stopped or (result and result.reason and not is_final)
         expected = home.targets.old if is_old else home.targets.new
         if node_id not in metro.progress.earlier_failures:
             assert (home.state.running, home.state.trial) == (expected, None), node_id

@@ -2,6 +2,7 @@ import asyncio
 import math
 import subprocess
 import sys
+import time
 
 import pytest
 
@@ -116,3 +117,10 @@ async def test_busy_gpu_gives_its_power_to_one_that_the_trial_has_not_tested(
     else:
         await asyncio.sleep(YIELD_TIMEOUT_S)
     assert list_usable_indexes() == [0, 1]
+
+
+@pytest.mark.parametrize(("age_s", "has_passed"), [(1, False), (3600, True)])
+def test_trial_passes_after_the_clock_has_stepped_back(age_s, has_passed):
+    status = create_status(None)
+    status.updated_at = time.time() - age_s
+    assert Trial(TrialRecord(10, ())).has_passed(status) == has_passed

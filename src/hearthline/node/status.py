@@ -23,7 +23,7 @@ from hearthline.runtime import Runtime
 
 _STATUS_FILE = "status.json"
 _UPDATE_INTERVAL_S = 1.0
-_MAX_AGE_S = 5.0
+MAX_STATUS_AGE_S = 5.0
 _FAILING_CALLS = "its calls fail or hang"
 
 
@@ -86,7 +86,7 @@ def read_status(config: NodeConfig) -> NodeStatus:
         status = msgspec.json.decode((directory / _STATUS_FILE).read_bytes(), type=NodeStatus)
     except (OSError, ValueError) as error:
         raise ConfigError(f"cannot read {directory / _STATUS_FILE}: {error}") from error
-    if (age_s := time.time() - status.updated_at) > _MAX_AGE_S:
+    if (age_s := time.time() - status.updated_at) > MAX_STATUS_AGE_S:
         raise ConfigError(f"the agent has not updated its status for {age_s:.0f} s")
     return status
 

@@ -191,6 +191,8 @@ class _Function(_FunctionName):
     strict: bool | None = None
 
     def __post_init__(self) -> None:
+        if not self.name:
+            raise ValueError("a tool's `name` is empty")
         _check_references(self.parameters)
 
 

@@ -47,8 +47,14 @@ class Targets:
         return running.id
 
     def get_failure(self, state: UpdateState) -> Failure | None:
-        """Return the recorded failure, unless it would prevent a revert."""
+        """Return the recorded failure, unless it would prevent a revert.
+
+        A failed switch that could not be undone counts only while the home could leave it.
+        """
         ids = [each.id for each in (self.old, self.new) if self._is_revert(state.running, each)]
+        is_settled = self._is_final(state) or state.running.id == self.old.id
+        if is_settled and state.previous.id != state.running.id and not state.trial:
+            ids.append(state.running.id)
         return None if state.failure and state.failure.installation_id in ids else state.failure
 
     def may_undo_switch(self, state: UpdateState) -> bool:

@@ -7,7 +7,7 @@ from collections import deque
 from pathlib import Path
 
 from hearthline.node.state_files import is_locked
-from hearthline.node.status import NodeStatus
+from hearthline.node.status import MAX_STATUS_AGE_S, NodeStatus
 from hearthline.node.updates.state import TrialRecord
 from hearthline.release.messages import MAX_RESTART_COUNT, Directive
 
@@ -64,7 +64,8 @@ class Trial:
         self._unlinked_s = self._waiting_s = self._engineless_s = 0.0
 
     def has_passed(self, status: NodeStatus | None) -> bool:
-        if not status or status.updated_at <= self._started_at:  # The old agent wrote it.
+        # The old agent wrote one from just before the start. An earlier time shows a clock's step.
+        if not status or 0 <= self._started_at - status.updated_at <= MAX_STATUS_AGE_S:
             return False
         self._powered_indexes |= {i for i, gpu in enumerate(status.gpus) if gpu.allowed_slots}
         return bool(

@@ -1,6 +1,7 @@
 """The power limits of the engines' NVIDIA GPUs, which bound their draw whatever the file says."""
 
 import asyncio
+import collections
 import contextlib
 import logging
 import shutil
@@ -16,6 +17,7 @@ from hearthline.node.watchdog.processes import EngineProcess
 _PROGRAM = "nvidia-smi"
 _POLL_INTERVAL_S = 2.0
 _QUERY_TIMEOUT_S = 10.0
+_MIN_MODEL_MIB = 1024
 _MAX_WATTS = 100_000.0
 _logger = logging.getLogger(__name__)
 
@@ -29,16 +31,15 @@ async def watch_power_limits(config: NodeConfig, engines: Sequence[EngineProcess
     last_error = ""
     while shutil.which(_PROGRAM):
         try:
-            processes = await _query_numbers("--query-compute-apps=gpu_uuid,pid")
-            limits = dict(await _query_numbers("--query-gpu=uuid,enforced.power.limit"))
+            processes = await _query_rows("--query-compute-apps=gpu_uuid,pid,used_memory")
+            rows = await _query_rows("--query-gpu=uuid,enforced.power.limit")
+            limits = {row[0]: _parse_number(row[-1]) for row in rows}
         except OSError as error:
             if last_error != (last_error := repr(error)):
                 _logger.warning("cannot read the GPUs' power limits", extra={"error": last_error})
         else:
             for index, engine in enumerate(engines):
-                process_ids = _list_process_ids(engine)
-                used_ids = {gpu_id for gpu_id, process_id in processes if process_id in process_ids}
-                gpu_ids[index] = used_ids or gpu_ids[index]
+                gpu_ids[index] = _list_used_gpus(engine, processes) or gpu_ids[index]
                 limit_watts = sum(limits.get(gpu_id, 0.0) for gpu_id in sorted(gpu_ids[index]))
                 _record_limit(config, index, engine, min(limit_watts, _MAX_WATTS))
         await asyncio.sleep(_POLL_INTERVAL_S)
@@ -55,15 +56,27 @@ def _record_limit(config: NodeConfig, index: int, engine: EngineProcess, watts: 
         )
 
 
-def _list_process_ids(engine: EngineProcess) -> set[int]:
+def _list_used_gpus(engine: EngineProcess, processes: list[list[str]]) -> set[str]:
+    """Return the GPUs with its model. An engine may also open a small context on every other."""
+    process_ids = set()
     with contextlib.suppress(psutil.Error):
         if process := engine.process:
-            return {each.pid for each in (process, *process.children(recursive=True))}
-    return set()
+            process_ids = {str(each.pid) for each in (process, *process.children(recursive=True))}
+    sizes_mib: dict[str, float] = collections.defaultdict(float)
+    for row in processes:
+        if row[1] in process_ids:
+            sizes_mib[row[0]] += _parse_number(row[-1])
+    large_ids = {gpu_id for gpu_id, size_mib in sizes_mib.items() if size_mib >= _MIN_MODEL_MIB}
+    return large_ids or set(sorted(sizes_mib, key=sizes_mib.__getitem__)[-1:])
 
 
-async def _query_numbers(query: str) -> list[tuple[str, float]]:
-    """Return each row's GPU and number, or raise `OSError`. Rows such as `[N/A]` are left out."""
+def _parse_number(text: str) -> float:
+    """Return 0 for a value such as `[N/A]`."""
+    return float(text) if text.replace(".", "", 1).isdecimal() else 0.0
+
+
+async def _query_rows(query: str) -> list[list[str]]:
+    """Return the rows that have a GPU and a value, or raise `OSError`."""
     child = await asyncio.create_subprocess_exec(
         *(_PROGRAM, query, "--format=csv,noheader,nounits"),
         stdin=subprocess.DEVNULL,
@@ -77,5 +90,5 @@ async def _query_numbers(query: str) -> list[tuple[str, float]]:
             child.kill()
     if child.returncode:
         raise OSError(f"{_PROGRAM} {query} exited with status {child.returncode}")
-    rows = (line.partition(", ") for line in output.decode(errors="replace").splitlines())
-    return [(name, float(text)) for name, _, text in rows if text.replace(".", "", 1).isdecimal()]
+    lines = output.decode(errors="replace").splitlines()
+    return [line.split(", ") for line in lines if ", " in line]

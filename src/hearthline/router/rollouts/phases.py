@@ -327,6 +327,7 @@ class Coordinator:
             report, result = home.report, progress.results.get(node_id)
             is_moving = report.installation_id != targets[node_id]
             is_judged = not progress.is_reverting and result and result.state == "pending"
+            is_kept = self._keeps_failed_rollout(home, result)
             if report.obstacle or (is_moving and home.has_failed(targets[node_id])):
                 continue
             if _needs_no_restart(home) and node_id not in held_ids:
@@ -334,7 +335,7 @@ class Coordinator:
             if not is_moving and (report.is_on_trial or is_judged):
                 permits[node_id] = None
                 measurements[node_id] = self._get_measurement(node_id, home)
-            elif is_moving and (report.is_on_trial or node_id in held_ids):
+            elif is_moving and (report.is_on_trial or (node_id in held_ids and not is_kept)):
                 permits[node_id] = None
             elif is_moving and report.staged_id == targets[node_id]:
                 is_new = self._enters_rollout(home, targets[node_id]) and not result
@@ -359,6 +360,12 @@ class Coordinator:
                 if result:
                     progress.results[node_id] = result
         progress.permits, self.measurements = sorted(permits), measurements
+
+    def _keeps_failed_rollout(self, home: HomeView, result: HomeResult | None) -> bool:
+        """A home refuses to leave a final rollout, even if a newer GPU fails with it."""
+        is_switching = home.report.staged_id is not None or home.report.is_on_trial
+        has_failed = self.progress.is_final and result is not None and bool(result.reason)
+        return has_failed and not (is_switching or home.runs_withdrawn_rollout)
 
     def _enters_rollout(self, home: HomeView, target_id: str) -> bool:
         is_forward = target_id == home.choice.new.id and home.newest_number != self.progress.number
@@ -426,6 +433,8 @@ class Coordinator:
         is_backward = self.progress.is_reverting or bool(result and result.reason)
         has_passed = result is not None and result.state == "passed"
         is_backward |= home.runs_withdrawn_rollout or (has_passed and report.is_on_trial)
+        if self._keeps_failed_rollout(home, result):
+            return "failed", ""
         if is_backward and (is_moving or report.is_on_trial):
             return "unavailable" if report.obstacle else "reverting", obstacle
         if result and result.reason:
