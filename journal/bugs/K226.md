@@ -1,12 +1,12 @@
-# K226: Tool calls without `index` and `id` can merge
+# K226: Tool calls without `index` and `id` merged
 
-**Status:** partly fixed
-
-**Rank:** 2
-
-**Issue:** Two calls of one function can merge if the first has no arguments, and the engine sends them in separate chunks with neither `index` nor `id`
+**Issue:** Two calls of one function can merge if the engine sends neither `index` nor `id`
 
 **Workaround:** Use another engine
+
+**Status:** partly fixed. Two such calls of one function still merge. That is an expected failure in `tests/node/test_sse.py::test_calls_of_one_function_without_index_and_id_stay_separate`.
+
+**Rank:** 2
 
 **Found by:** an independent model-run test
 
@@ -14,10 +14,13 @@
 
 **Cause:** Only complete arguments ended a call.
 
-**Fix:** Without an `index` or an ID, another name starts another call. So does the same name in another element of one delta.
+**Fix:** Without an `index` or an ID, another name starts another call.
 
-**Test:** `tests/protocol/test_events.py::test_calls_without_index_and_id_stay_separate_after_empty_arguments`, and `tests/node/test_sse.py::test_calls_of_one_function_without_index_and_id_stay_separate`, whose second case shows the open part
+**Test:** `tests/protocol/test_events.py`, `test_calls_without_index_and_id_stay_separate_after_empty_arguments`
 
-**Cost:** An engine that sends neither cannot split a name.
+**Cost:** An engine that sends neither cannot split a name. Two such calls of one function still merge if the first has empty arguments, since that equals a
+repeated name.
 
-**Why it remains:** The second call has the same bytes as a fragment that repeats the name, which some servers send, so either reading is wrong for one of them. Failing the answer would fail every call of a server that repeats names. vLLM and llama-server always send both fields, and Ollama serves no tools.
+**Failed attempts:** A repeated name in another element of one delta started a new call. That passed the expected failure, but the property test of dialects in `tests/api/test_reply_forms.py` found a server that repeats the name in every fragment: its call `{"a": {"b": 1}}` became two. The change was undone.
+
+**Argument:** Without `index` and `id`, a second call of one function has the same bytes as a fragment that repeats the name, which some servers send. vLLM and llama-server always send both, and Ollama serves no tools.

@@ -183,22 +183,17 @@ class ChunkSanitizer:
             delta.role = None if self._has_role else "assistant"
             self._has_role = True
             delta.tool_calls = delta.tool_calls or None
-            first_count = self._call_count
             for fragment in delta.tool_calls or ():
-                self._normalize_tool_call(fragment, has_sibling=self._call_count > first_count)
+                self._normalize_tool_call(fragment)
             if delta.content or delta.refusal or delta.tool_calls:
                 self._has_answer = True
             elif is_last and not self._has_answer:
                 delta.content = ""  # Without any string, the SDKs assemble `content: null`.
         return Chunk(_encode_json(fields))
 
-    def _normalize_tool_call(self, fragment: _ToolCallDelta, *, has_sibling: bool) -> None:
-        """`has_sibling` is whether an earlier fragment of the same delta has started a call."""
+    def _normalize_tool_call(self, fragment: _ToolCallDelta) -> None:
         function = fragment.function = fragment.function or _FunctionDelta()
         call = self._find_continued_call(fragment, function)
-        is_anonymous = fragment.index is None and not (fragment.id or (call and call.id))
-        if has_sibling and is_anonymous and function.name and _starts_object(function):
-            call = None
         fragment.type = None
         if call is None:
             call = _ToolCall(self._call_count)
@@ -237,11 +232,8 @@ class ChunkSanitizer:
             return call  # An engine that sends IDs starts each call with one.
         if fragment.index is None and not call.id and function.name != call.name:
             return None
-        return None if call.ends_object and _starts_object(function) else call
-
-
-def _starts_object(function: _FunctionDelta) -> bool:
-    return (function.arguments or "{").startswith("{")
+        starts_object = (function.arguments or "{").startswith("{")
+        return None if call.ends_object and starts_object else call
 
 
 def decode_usage(usage: bytes) -> TokenCounts:
