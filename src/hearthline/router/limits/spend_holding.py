@@ -85,8 +85,9 @@ class SpendHolding(Holding):
 
     @property
     def needs_early_renewal(self) -> bool:
+        """An ample first allowance waits for the tick, whose renewals share a journal write."""
         amount = self.lease.amount
-        return self.lease.is_provisional or (amount > 0 and self._balance < amount / 2)
+        return self._balance < amount / 2 if amount > 0 else self.lease.is_provisional
 
     def is_dispensable(self, now: float) -> bool:
         """Return whether the lease can be released before `IDLE_TIMEOUT_S`."""
