@@ -10,7 +10,7 @@
 
 **Cause:** Each metro had a single holder for a tenant, which is what limits a burst ([K248](K248.md)).
 
-**Fix:** A router that admits more than its share of 1,500 requests a second for a tenant becomes a holder itself, with its own lease. With that threshold scaled down, three holders billed 100 to 109% of each kind of limit, and one 100 to 105%. It was not run at those rates on real processes.
+**Fix:** A router that admits more than its share of 1,500 requests a second for a tenant, over 5 s, becomes a holder itself, with its own lease. With that threshold scaled down, three holders billed 100 to 109% of each kind of limit, and one 100 to 105%. It was not run at those rates on real processes.
 
 **Cost:** At such a rate, each router can admit a burst of a limit per second, as each metro can.
 

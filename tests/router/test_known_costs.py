@@ -29,3 +29,15 @@ def test_delayed_report_is_not_added_to_a_poll_that_has_its_bill():
     costs.add_poll(52, 100.0)
     costs.add_report({1: 50}, {}, 101.0)
     assert costs.compute_total(101.0) == 52
+
+
+def test_admitted_answer_replaces_its_reports():
+    """K2160."""
+    costs = KnownCosts()
+    costs.add_report({1: 19}, {}, 100.0)
+    costs.remove_request(1, 100.2)
+    assert costs.compute_total(100.2) == 0
+    costs.add_delivery("request", 20, 100.2)
+    costs.add_report({1: 20}, {}, 100.3)
+    costs.add_report({}, {1: 20}, 100.5)
+    assert costs.compute_total(100.5) == 20

@@ -389,3 +389,19 @@ def test_new_month_does_not_subtract_the_last_bills_of_the_old_one():
         )
 
     assert fleet.run(read_costs()).costs == [MetroCosts(0, 0, 0)]
+
+
+def test_new_limit_counts_the_requests_that_have_just_ended():
+    fleet = LimitedFleet(1)
+
+    async def send_load():
+        await fleet.set_operator_limits(spend_limit_cents=1000)
+        await fleet.send_load(1, 1)
+        await asyncio.sleep(60)
+        await fleet.set_operator_limits(spend_limit_cents=0)
+        await fleet.send_load(100, 0.3)
+        await fleet.set_operator_limits(spend_limit_cents=1)
+        await asyncio.sleep(8)
+        return await fleet.send_load(10, 0.5)
+
+    assert set(fleet.run(send_load())) == {SPEND_CODE}

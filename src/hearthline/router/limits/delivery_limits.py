@@ -67,11 +67,11 @@ class DeliveryLimits:
                     kind = reached[0].get_scope_kind(info.key_id)
                     raise RequestError(failures.describe_withheld_answer(kind, info.request_id))
 
-    async def admit_outcome(self, info: RequestInfo, cost: int) -> bool:
+    async def admit_outcome(self, info: RequestInfo, cost: int, reservation_id: int) -> bool:
         """Return whether a completion that has outgrown its reservation may be billed `cost`."""
         with _ignore_outages():
             async with asyncio.timeout(_OUTCOME_TIMEOUT_S):
-                return not await self._admit_cost(info, cost)
+                return not await self._admit_cost(info, cost, reservation_id)
         return True
 
     def _may_be_unreserved(self, outcome: Outcome) -> bool:
@@ -86,9 +86,11 @@ class DeliveryLimits:
         quotas = list_reserved_quotas(info)
         return [each for each in quotas if self._quotas.get_limit(each) is not None]
 
-    async def _admit_cost(self, info: RequestInfo, cost: int) -> list[Quota]:
+    async def _admit_cost(
+        self, info: RequestInfo, cost: int, reservation_id: int | None = None
+    ) -> list[Quota]:
         """Return the limits that are reached. Without any, `cost` counts against all of them."""
-        request = UnreservedCost(info.request_id, self._list_quotas(info), cost)
+        request = UnreservedCost(info.request_id, self._list_quotas(info), cost, reservation_id)
         metro = self._holder.select_spend_coordinator(info.tenant)
         return await self._first_routers.call(metro, ADMIT_COST, request)
 

@@ -54,6 +54,12 @@ class KnownCosts:
             running_at = earlier.running_at if (earlier := self._requests.get(key)) else -math.inf
             self._requests[key] = _RequestCost(running_at, cost, now, True)
 
+    def remove_request(self, reservation_id: int, now: float) -> None:
+        """Count neither the earlier nor the later reports of a request."""
+        if reservation_id in self._requests:
+            self._computed_at = -math.inf
+        self._requests[reservation_id] = _RequestCost(-math.inf, 0, now, True)
+
     def has_delivery(self, request_id: str) -> bool:
         return request_id in self._requests
 

@@ -187,7 +187,7 @@ class Holding:
             if unit is Unit.REQUESTS_PER_S:
                 rate_per_s, threshold, amount, used = limit, 1.0, limit + 1, 0.0
             amount = min(amount, get_capacity(unit, limit) - used)
-            if unit is not Unit.REQUESTS_PER_S and metro_count > 1:
+            if unit is not Unit.REQUESTS_PER_S:
                 deferred_amount = max(0.0, amount - FIRST_SHARE * limit / metro_count)
                 self._deferred_amount = now + FIRST_LEASE_TIMEOUT_S, deferred_amount
                 amount -= deferred_amount

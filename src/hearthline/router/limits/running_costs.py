@@ -134,7 +134,7 @@ class RunningCosts:
         async def check_outcome() -> OutcomeSummary:
             # An answer that nobody awaits may never be billed, so only its fetch can be admitted.
             is_admitted = _is_awaited(request) and await self._deliveries.admit_outcome(
-                request.info, summary.compute_max_cost()
+                request.info, summary.compute_max_cost(), reservation.reservation_id
             )
             return replace(summary, is_withheld=not is_admitted)
 
@@ -174,7 +174,7 @@ def _is_followed(request: OwnedRequest) -> bool:
     if not any(each.cursor.token_count for each in request.readers.streams):
         return False
     may_hold_calls = request.info.api_context and request.context.work.prompt.features.has_tools
-    return not may_hold_calls or request.is_generating_text
+    return not (may_hold_calls and request.is_calling_tool)
 
 
 def _is_awaited(request: OwnedRequest) -> bool:

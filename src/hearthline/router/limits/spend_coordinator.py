@@ -65,6 +65,8 @@ class UnreservedCost(msgspec.Struct, frozen=True):
     request_id: Annotated[str, msgspec.Meta(max_length=200)]
     quotas: Annotated[list[Quota], msgspec.Meta(max_length=3)]
     cost_nano_usd: int
+    reservation_id: int | None = None
+    """From its owner, which may have reported the request as running."""
 
 
 ADMIT_COST = FirstRouterMethod[UnreservedCost, list[Quota]](
@@ -131,6 +133,8 @@ class SpendCoordinator:
             ):
                 await asyncio.sleep(_POLL_CHECK_INTERVAL_S)
         now = get_time()
+        for ledger in ledgers.values() if request.reservation_id is not None else ():
+            ledger.known_costs.remove_request(request.reservation_id or 0, now)
         reached_quotas = [
             quota
             for quota, ledger in ledgers.items()
@@ -251,6 +255,8 @@ class SpendCoordinator:
             del self._changed_quotas[quota]
         await self._open_ledgers(quotas)
         self._unpolled_quotas |= dict.fromkeys(quotas)
+        for ledger in filter(None, map(self._ledgers.get, quotas)):
+            ledger.has_changed_limit = True
 
     async def _sweep_ledgers(self, now: float) -> None:
         wall_time = self._runtime.get_wall_time()
@@ -275,7 +281,8 @@ class SpendCoordinator:
             )
             is_urgent = settlement.billed < limit if is_recorded else is_near
             # A new meter needs a few seconds for its first complete answer, so polls back off.
-            age_s = math.inf if ledger.has_settled else ledger.polled_at - ledger.created_at
+            is_current = ledger.has_settled and not ledger.has_changed_limit
+            age_s = math.inf if is_current else ledger.polled_at - ledger.created_at
             interval_s = min(age_s, _MAX_POLL_INTERVAL_S)
             if is_urgent or now >= ledger.polled_at + interval_s:
                 self._unpolled_quotas[quota] = None

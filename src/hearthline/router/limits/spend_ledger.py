@@ -76,6 +76,8 @@ class SpendLedger:
         self.needs_write = False
         self.has_settled = False
         """Whether a poll since its creation was complete."""
+        self.has_changed_limit = False
+        """Whether the logs may still get the costs of requests from before the limit."""
         self.known_costs = KnownCosts()
         self.created_at = self.reported_at = now
         self.polled_at = self.hinted_at = -math.inf

@@ -42,7 +42,9 @@ _LEASE_POLL_INTERVAL_S = 0.08
 """For a request that needs the next lease. Its whole wait can exceed `FIRST_LEASE_TIMEOUT_S`."""
 _MAX_HOLDER_RATE_PER_S = 1500
 """A tenant's admitted requests that one holder decides, which takes a fifth of its core."""
-_OWN_DECISIONS_S = 10.0
+_RATE_INTERVAL_S = 5
+"""The rate is a mean over this time, because a new holder lacks the use in an earlier burst."""
+_OWN_DECISIONS_S = 15.0
 """How long a router decides by itself after its share of that rate was exceeded."""
 _MAX_BLOCK_S = 0.2
 _MAX_STATUS_COUNT = 20_000
@@ -91,7 +93,7 @@ class TenantLimits:
         self._statuses = OrderedDict[str, tuple[dict[str, RateStatus], float]]()
         """The statuses of each API key's last request at this router, and their time, by key hash.
         """
-        self._admission_counts, self._counted_second = collections.Counter[str](), 0
+        self._admission_counts, self._counted_interval = collections.Counter[str](), 0
         self._own_decision_ends: dict[str, float] = {}
         """The time until which this router is a holder of each tenant with a high rate."""
         peers.register_handler(_DECIDE, self._answer_decision)
@@ -160,13 +162,18 @@ class TenantLimits:
 
     def _count_admission(self, tenant: str) -> None:
         now = self._runtime.get_time()
-        if int(now) != self._counted_second:
+        if (interval := int(now // _RATE_INTERVAL_S)) != self._counted_interval:
             self._admission_counts.clear()
-            self._counted_second = int(now)
+            self._counted_interval = interval
             self._own_decision_ends = {k: e for k, e in self._own_decision_ends.items() if e > now}
         self._admission_counts[tenant] += 1
         router_count = len(self._dependencies.membership.members)
-        if self._admission_counts[tenant] * router_count > _MAX_HOLDER_RATE_PER_S:
+        rate_per_s = self._admission_counts[tenant] * router_count / _RATE_INTERVAL_S
+        if (
+            rate_per_s > _MAX_HOLDER_RATE_PER_S
+            and (self._quotas.get_limit(Quota(tenant, Unit.REQUESTS_PER_S)) or math.inf)
+            > _MAX_HOLDER_RATE_PER_S
+        ):
             self._own_decision_ends[tenant] = now + _OWN_DECISIONS_S
 
     def _can_wait(self, submission: Submission) -> bool:
