@@ -1,6 +1,6 @@
 # K30: Long silences
 
-**Issue:** A request with tools waits 300 s on a hung engine other than llama-server or vLLM. A call without a stream can wait silently for an hour
+**Issue:** A request with tools waits 300 s on a hung server of an unknown kind. A call without a stream can wait silently for an hour
 
 **Workaround:** Set a client timeout
 
@@ -16,7 +16,9 @@
 
 **Fix:** On llama-server and vLLM the agent parses the calls, so tools prolong no silence. Router and agent agree on the 300 s ([K113](K113.md)).
 
-Still open for other servers, and for Ollama with `tool_choice: none` ([K504](K504.md)). For an unknown server no fix is possible: a buffered call and a hang send the same bytes, so any shorter limit fails long calls. A probe decides nothing either: P3 allows none while every slot or watt is taken, as on a server with one slot, and a server answers it while one call is stuck. Nor can a non-streaming call that waits for power send anything: its status comes first and is unknown until it ends, and failing it early would drop a request that may wait for an hour.
+Nor do they on Ollama, which serves no calls.
+
+Still open for other servers, where no fix is possible: a buffered call and a hang send the same bytes, so any shorter limit fails long calls. A probe decides nothing either: P3 allows none while every slot or watt is taken, as on a server with one slot, and a server answers it while one call is stuck. Nor can a non-streaming call that waits for power send anything: its status comes first and is unknown until it ends, and failing it early would drop a request that may wait for an hour.
 
 **Test:** `tests/node/test_silent_calls.py`. The first symptom on other engines is in `tests/node/test_silent_calls.py::test_hung_request_with_tools_is_noticed_within_a_minute`.
 

@@ -8,10 +8,10 @@
 
 **Cause:** That fix took 30 s without a byte for a hang, but Ollama sends nothing during a prefill.
 
-**Fix:** A request with `tools` may be silent on Ollama for 300 s.
+**Fix:** At first, a request with `tools` could be silent on Ollama for 300 s, which delayed the detection of a hang ([K30](K30.md)). Since [K535](K535.md), any slow prefill gets its time, and that exception is deleted.
 
-**Test:** `test_ollamas_slow_prefill_is_no_hang` in `tests/node/test_silent_calls.py`
+**Test:** `test_slow_prefill_that_reports_each_batch_is_no_stall` in `tests/node/test_silent_calls.py`
 
-**Cost:** A request with tools on an Ollama that hangs before its first token is again silent for 300 s ([K30](K30.md)).
+**Cost:** As for K535.
 
 **Failed attempts:** None.

@@ -22,4 +22,4 @@ Still open: the limits of the single fields allow more, such as 200 prompts of 2
 
 **Cost:** An admin request can buffer 1 MiB.
 
-**Failed attempts:** None. A larger entry was not tried, because the registry's transactions and the replies between metros are sized for 1 MiB.
+**Failed attempts:** A limit of 4 MiB passed the expected failure on SQLite. But a router of release 0.9.0 rejects such an entry as invalid, as a run of its `verify_entry` showed, so old and new routers would derive different registries from one log. Nor does it cover the fields' limits, which allow about 90 MiB for one model with eight versions.

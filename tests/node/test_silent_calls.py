@@ -93,17 +93,14 @@ async def test_only_an_engine_that_parses_calls_may_buffer_one(home, monkeypatch
 
 
 @with_home()
-async def test_ollamas_slow_prefill_is_no_hang(home, monkeypatch):
+async def test_unused_tools_do_not_prolong_ollamas_silence(home, monkeypatch):
     """It takes `tools` only with the `tool_choice` none."""
     monkeypatch.setattr(EngineConnection, "send_request", AsyncMock())
     engine = HttpEngine(build_engine_config(kind="ollama"), EngineRecord(), home.runtime)
     listener = Mock()
     engine.start_call(json.dumps(build_request(**UNUSED_TOOLS)).encode(), listener)
-    for delay_s, expected in ((200, True), (100, False)):
-        await sleep(delay_s)
-        listener.reset_mock()
-        await sleep(5)
-        assert listener.handle_progress.called == expected
+    await sleep(30)
+    assert not listener.method_calls
 
 
 @expect_failure("K30: it is taken for a tool call")

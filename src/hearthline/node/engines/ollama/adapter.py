@@ -110,6 +110,7 @@ class OllamaAdapter(EngineAdapter):
     default_capabilities = frozenset({Capability.STOP})
     chat_path = "/api/chat"
     hides_prefills = True
+    buffers_calls = False
     defers_cancel = True
 
     def __init__(self, config: EngineConfig) -> None:
