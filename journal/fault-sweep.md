@@ -10,7 +10,7 @@
 
 All points of those features take about 40 core-minutes, so the suite runs every third or twelfth. They showed one bug, [K2261](bugs/K2261.md).
 
-A late write follows the delete by 10 to 70 s, because each simulated hour takes about a minute. `SWEEP_LATE_DELAY_S` raises that.
+A late write follows the delete by 10 to 70 s, because each simulated hour takes about a minute. With `SWEEP_LATE_DELAY_S=4000`, creations, additions, turns and uploads kept their models. A file's part that arrives so late stays, unreadable, until the cleaner's next check, at up to four times its delay.
 
 ## On release 0.9.0
 

@@ -15,7 +15,7 @@ from tests.support.simulator import METRO
 from tests.support.sweep.faults import Fault
 from tests.support.sweep.fleet import ENTRY_ROUTER, METRO_ROUTERS, Fleet
 from tests.support.sweep.money import check_bills
-from tests.support.sweep.runner import Operation
+from tests.support.sweep.runner import MIN_LATE_DELAY_S, Operation
 
 SECRET = "the-secret-line"
 OTHER_CONTENT = b"{}\n"
@@ -122,7 +122,8 @@ class FileOperation(Operation):
 
     async def check_late_write(self):
         assert await self.list_ids("files") == [], "a file has returned"
-        await self.fleet.wait_for_erasure(SECRET)
+        # The cleaner checks erased data again at intervals that grow fourfold.
+        await self.fleet.wait_for_erasure(SECRET, 180 + 3 * MIN_LATE_DELAY_S)
         reply = await self.fleet.call_like_sdk(ROUTER, "GET", self.other_path, tenant="other")
         is_intact = reply.content == OTHER_CONTENT or "/other/" in self.destroyed_path
         assert is_intact, "another tenant's file has changed"

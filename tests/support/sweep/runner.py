@@ -106,7 +106,7 @@ def run_operation(operation_type, fault=None, target=None) -> Injector:
             await operation.check_late_write()
 
     with operation.patches:
-        fleet.run(lambda: asyncio.wait_for(run_steps(), _TIMEOUT_S + 2 * MIN_LATE_DELAY_S))
+        fleet.run(lambda: asyncio.wait_for(run_steps(), _TIMEOUT_S + 4 * MIN_LATE_DELAY_S))
     return injector
 
 
