@@ -10,6 +10,7 @@ Every nano-USD of a limit is in one of four states: counted by the metros, reser
 - **A holder reports its whole state,** so a lost or repeated report changes no sum.
 - **The coordinator writes its ledger to the journal before a lease grows.** All leases together are at most a third of the remainder. That of a failed holder counts as spent until its periods are settled.
 - **A holder without a lease** has a tenth of the remainder, divided by the metros. The registry has the remainder, and is updated whenever that has fallen by a quarter.
+- **A request that its lease would refuse below the limit** waits up to 0.4 s for the next ones ([K1664](bugs/K1664.md)).
 - **A metro that does not answer keeps its last costs,** also once it is declared lost.
 
 [docs/accounts.md](../docs/accounts.md#rate-and-spend-limits) lists what a request reserves.
@@ -86,5 +87,5 @@ These are single runs of independent model-written reproductions, with real rout
 - The lower bound lacks the prompts of running requests, and the output of those within their reservations. So beside long answers, the limit can be exceeded by those reservations ([K1269](bugs/K1269.md)).
 - After a router's crash, its requests' excess counts twice for about 80 s in the upper bound, and its lease is unusable ([K1663](bugs/K1663.md)).
 - A coordinator writes to the journal when a lease grows, and about every 15 s for a limit that is in use. A tenant without a spend limit causes no write, and one attribute read for each request twice a second.
-- Retryable refusals for bursts that are large against the remainder ([K1664](bugs/K1664.md)).
+- Retryable refusals for bursts that are very large against the remainder ([K1664](bugs/K1664.md)).
 - A partition still gives each side the remainder ([K910](bugs/K910.md)).

@@ -9,7 +9,7 @@ import pytest
 
 from hearthline.budget import SharedBudget
 from hearthline.protocol.errors import RequestError
-from hearthline.router.api import channel, connection
+from hearthline.router.api import channel, connection, inputs
 from hearthline.router.api.accounts import CPU_FRACTION, MAX_DEBT_S, Accounts
 from hearthline.router.api.calls import Call
 from hearthline.router.api.messages import RequestHead
@@ -19,6 +19,7 @@ from hearthline.router.api.responses.conversations import MAX_ANNOTATION_COUNT, 
 from hearthline.runtime import Runtime
 from tests.support.api import API_KEY
 from tests.support.api_calls import CHAT, REQUEST
+from tests.support.expected_failures import expect_failure
 
 
 class Clocks:
@@ -188,3 +189,16 @@ async def test_small_upload_may_be_slow_while_it_makes_progress(send_bytes, monk
         await asyncio.sleep(0.1)
         writer.write(b"x")
     assert b" 404 " in await reader.readline()  # This server has no such route.
+
+
+@expect_failure("K2291: a body is decoded in one step, whatever its number of arrays and objects")
+async def test_step_decodes_a_bounded_number_of_arrays(http, monkeypatch):
+    array_counts, decode_object = [0], inputs.decode_object
+
+    def count_arrays(body):
+        array_counts.append(body.count(b"["))
+        return decode_object(body)
+
+    monkeypatch.setattr(inputs, "decode_object", count_arrays)
+    await (await http.post(CHAT, json=REQUEST | {"metadata": [[[[]]]] * 100_000})).read()
+    assert max(array_counts) <= 100_000

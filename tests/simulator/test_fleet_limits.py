@@ -9,7 +9,7 @@ from hearthline.archive.months import get_month, get_month_start
 from hearthline.billing.prices import Rates
 from hearthline.billing.spend import MetroCosts, get_period
 from hearthline.registry.account_changes import RecordReachedLimits, SetRateLimit
-from hearthline.registry.changes import SetRouting
+from hearthline.registry.changes import CreateTenant, SetRouting
 from hearthline.registry.routing import Routing
 from hearthline.router.billing.metering import SpendQuery
 from hearthline.router.catalogue import Catalogue
@@ -345,7 +345,6 @@ def test_decisions_of_a_tenant_are_spread_over_its_metro(
         share = measure_share(fleet, kind, lambda: fleet.send_load(20, 20))
     check_setup(decisions.call_count > 20, "over 20 decisions")
     assert len({call.args[0] for call in decisions.call_args_list}) == holder_count
-    print("SHARE", kind, holder_count, share)
     assert 0.9 <= share <= 1.1 + (11 / 200 if kind == "requests_per_s" else 0)
 
 
@@ -405,3 +404,19 @@ def test_new_limit_counts_the_requests_that_have_just_ended():
         return await fleet.send_load(10, 0.5)
 
     assert set(fleet.run(send_load())) == {SPEND_CODE}
+
+
+@expect_failure("K2144: a metro's first router has every ledger")
+def test_spend_limits_are_coordinated_by_several_routers():
+    fleet = LimitedFleet(1, router_count=3)
+    routers = [each.router for each in fleet.cluster.routers.values()]
+
+    async def count_coordinators():
+        changes = [CreateTenant(f"t{index}", spend_limit_cents=100) for index in range(20)]
+        await commit_change(fleet.cluster, next(iter(fleet.cluster.routers)), *changes)
+        await asyncio.sleep(3)
+        counts = [len(each.ingress.holder._coordinator._spend._ledgers) for each in routers]
+        check_setup(sum(counts) == len(changes), "a ledger for each tenant")
+        return sum(map(bool, counts))
+
+    assert fleet.run(count_coordinators()) > 1
