@@ -53,4 +53,6 @@ Routers now share that verdict, and the crash stops counting against the other s
 | Runs in which a valid request got `engine_crashed` | 1 of 120 | 0 of 300 |
 | Runs in which one got `fleet_busy` | 2 of 120 | 3 of 300 |
 
+The refusals ended, in 600 runs, once a home's first crash no longer cost it its rank ([K661](bugs/K661.md)).
+
 A stream within its first 32 tokens stays a suspect, because two crashing requests may have shared the crash, and each must fail at its second.

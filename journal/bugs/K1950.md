@@ -18,5 +18,5 @@
 
 **Test:** `tests/simulator/test_blame.py::test_request_takes_a_reserved_slot_while_the_other_gpus_are_isolated`
 
-This is one cause of [K661](K661.md), which stays open. Of 100 seeds, 3 failed before the partitions, 3 with them, and 2 with this fix.
+This was one cause of [K661](K661.md). Of 100 seeds, 3 failed before the partitions, 3 with them, and 2 with this fix.
 One of those two is no refusal: two crashes hit a valid request at the same token count, so it was blamed.

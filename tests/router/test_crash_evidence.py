@@ -10,6 +10,7 @@ from hearthline.protocol.capabilities import PromptFeatures
 from hearthline.protocol.messages import GpuInfo, GpuState, Priority
 from hearthline.router.failures import ENGINE_CRASHED
 from hearthline.router.fleet.node_link import Gpu
+from hearthline.router.fleet.reputation import Reputation
 from hearthline.router.placement.demand import Demand
 from hearthline.router.requests.blame import Blame
 from hearthline.router.requests.events import AttemptLost, LossCause
@@ -66,3 +67,14 @@ def test_adopter_does_not_isolate_flex_work_again_that_has_had_its_preemptions()
         for each in (attempts[:-1], attempts)
     ]
     assert [history.count for history in histories] == [2, 1]
+
+
+def test_only_a_repeated_crash_costs_a_home_its_rank():
+    blame = Blame(Mock(get_pool=lambda model: None), Mock(get_crash_count=lambda tenant, now: 0))
+    demand = Demand("tenant", "model", Prompt(b"", 10, []), 0, 0, Priority.NEW, False)
+    node, penalties_s = Mock(reputation=Reputation()), []
+    for started_at, now in ((1.0, 5.0), (2.0, 5.0), (8.0, 9.0)):
+        attempt = Mock(node=node, gpu_index=None, started_at=started_at)
+        blame.record_loss(AttemptLost(LossCause.ENGINE_CRASHED), attempt, Mock(), demand, now)
+        penalties_s.append(node.reputation.get_penalty_s(now))
+    assert list(map(bool, penalties_s)) == [False, False, True]

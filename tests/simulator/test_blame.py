@@ -45,7 +45,7 @@ def run_crashing_requests(monkeypatch, crash_delay_s, seed):
         return *split_records(run_requests(cluster, requests)), run_counts
 
 
-@expect_failure("K661: the only GPU with free slots isolates a suspect")
+@expect_failure("K281: the only GPU with free slots isolates a suspect")
 def test_request_is_accepted_beside_a_stream_that_two_unexplained_crashes_have_hit():
     cluster = create_uniform_metro(1, 1)
     (router_id,), (home,) = cluster.routers, cluster.homes.values()
@@ -70,9 +70,12 @@ def test_crashing_requests_fail_alone_and_their_tenant_is_stopped(monkeypatch, c
     assert {get_status(record) for record in others} == {"completed"}
     codes = [get_last_call(record).error_code for record in bad]
     # The third verdict needs a tick to reach the other routers.
-    blocked_at = min(c.ended_at for c in bad[2].calls if c.error_code == "engine_crashed") + 0.3
-    admitted_count = sum(record.calls[0].started_at < blocked_at for record in bad)
-    assert admitted_count <= 4
+    proven_at = min(c.ended_at for c in bad[2].calls if c.error_code == "engine_crashed")
+    min_count, max_count = (
+        sum(record.calls[0].started_at < proven_at + delay_s for record in bad)
+        for delay_s in (0, 0.3)
+    )
+    assert min_count <= (admitted_count := codes.count("engine_crashed")) <= max_count <= 4
     assert set(codes[:admitted_count]) == {"engine_crashed"}
     assert set(codes[admitted_count:]) == {"crash_limit_exceeded"}
     assert len({record.calls[0].router_id for record in bad}) > 1

@@ -101,7 +101,8 @@ class Blame:
             loss = replace(
                 loss, has_other_node=has_other_node, has_tools=work.prompt.features.has_tools
             )
-        if loss.cause in _NODE_FAULTS:
+        # A request may have caused a crash, so like an outage only its repeat costs rank.
+        if loss.cause in _NODE_FAULTS and loss.cause not in CRASH_CAUSES:
             reputation.record_fault(now)
         elif loss.cause in (LossCause.REJECTED, LossCause.OUTPUT_TOO_LARGE):
             if not attempt.is_grant_late:
