@@ -12,4 +12,4 @@ The black-box check showed two more sequences, [K2190](K2190.md) and [K2191](K21
 
 **Test:** `tests/simulator/test_overlap.py::test_keyed_call_that_is_sent_again_overlaps_its_lost_grant_only_briefly`
 
-**Fix:** The checker now has P2's exact rule. With it, that scenario and seed had no duplicate generation in a real run at an eighth of its size, or in a simulated one at full size. The real run at full size was not repeated.
+**Fix:** The checker now has P2's exact rule. With it, that scenario and seed had no duplicate generation in a real run at an eighth of its size, or in a simulated one at full size. Nor had a run of 50 homes with seed 9204 on two saturated cores. The real run at full size was not repeated.

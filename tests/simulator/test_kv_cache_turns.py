@@ -19,9 +19,13 @@ def create_chats(name, count, start_s, interval_s, output_tokens, prompt_tokens)
     return [replace(each, row=replace(each.row, tenant="other")) for each in requests]
 
 
-def move_long_prompt(home_count, prompt_tokens, other_requests):
+def move_long_prompt(
+    home_count, prompt_tokens, other_requests, prefill_rate=20_000, cache_tokens=32_768
+):
     """Return the history, and the seconds from the power cut until the long prompt restarts."""
-    gpu_class = replace(GpuClass("gpu", 1, 16, 20_000, 50, 0.02, 50, 10), kv_cache_tokens=32_768)
+    gpu_class = replace(
+        GpuClass("gpu", 1, 16, prefill_rate, 50, 0.02, 50, 10), kv_cache_tokens=cache_tokens
+    )
     metros = (Metro(METRO, nodes=home_count, routers=2),)
     cluster = create_cluster(metros=metros, gpu_classes=(gpu_class,), duration_s=60)
 
@@ -44,6 +48,13 @@ def test_moved_request_restarts_while_shorter_ones_keep_arriving():
     """K2100."""
     _, wait_s = move_long_prompt(3, 24_000, create_chats("chat", 120, 6, 0.3, 150, 1200))
     assert 0 < wait_s < 15
+
+
+def test_new_prefills_do_not_overtake_a_moved_one_until_it_is_replaced():
+    """K2204."""
+    chats = create_chats("chat", 170, 4, 0.25, 150, 1200)
+    _, wait_s = move_long_prompt(3, 24_000, chats, prefill_rate=10_000, cache_tokens=40_000)
+    assert 0 < wait_s < 20
 
 
 def test_moved_request_that_waits_for_long_answers_blocks_only_one_gpu():

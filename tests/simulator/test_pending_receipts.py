@@ -5,12 +5,16 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
+from hearthline.testbed.scenario import Metro
 from tests.support.expected_failures import expect_failure
 from tests.support.simulation.bills import (
     ENTRY_ROUTER,
     OWNER_ROUTER,
     TOKEN_COUNT,
+    run_and_read_bills,
+    submit,
 )
+from tests.support.simulation.failover import cut_journal_routes
 from tests.support.simulation.receipts import bill_delivery_during_outage
 from tests.support.simulator import METRO, create_cluster, make_call, submit_request
 
@@ -34,6 +38,37 @@ def test_drained_router_exits_during_a_journal_outage(monkeypatch):
 
     billed_count = bill_delivery_during_outage(monkeypatch, OWNER_ROUTER, drain_router)
     assert (billed_count, exits) == (TOKEN_COUNT, [True])
+
+
+@pytest.mark.parametrize("router_id", [ENTRY_ROUTER, OWNER_ROUTER])
+def test_repeats_of_forwarded_receipts_do_not_prolong_a_drain(monkeypatch, router_id):
+    """K2171."""
+    metros = Metro("entry", nodes=0, routers=2), Metro(METRO, nodes=8, routers=2)
+    cluster, cut_hosts, deliveries = create_cluster(metros=metros, forwarding=True), [], []
+    cut_journal_routes(monkeypatch, cut_hosts)
+    simulated = cluster.routers[ENTRY_ROUTER]
+    report_delivery = simulated.router.service.report_delivery
+    simulated.router.service.report_delivery = lambda *arguments: deliveries.append(arguments)
+
+    async def report_deliveries():
+        for arguments in deliveries:
+            report_delivery(*arguments)
+            await asyncio.sleep(0.1)
+
+    async def run_script():
+        for _ in range(30):
+            assert (await submit(cluster, ENTRY_ROUTER)).calls[0].result == "completed"
+        cut_hosts.extend(host for host in cluster.hosts.values() if host.metro == METRO)
+        simulated.process.start_task(report_deliveries())
+        await asyncio.sleep(4)
+        await cluster.drain("router", router_id)
+        await asyncio.sleep(15)
+        assert cluster.routers[router_id].process.has_exited
+        cut_hosts.clear()
+        await asyncio.sleep(15)
+
+    bills = run_and_read_bills(cluster, run_script)[0]
+    assert [token_count for _, token_count in bills.values()] == [TOKEN_COUNT] * 30
 
 
 def test_routers_that_drain_together_keep_their_receipts(monkeypatch):

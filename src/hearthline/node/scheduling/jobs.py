@@ -20,6 +20,7 @@ class Job:
     """When the engine must have the request, by `Grant.max_overrun_ms`."""
     tenant_key: int = 0
     is_flex: bool = False
+    is_moved: bool = False
     is_suspect: bool = False
     crashes: CrashHistory | None = None
     was_suspended_at_crash: bool = False
@@ -29,7 +30,7 @@ class Job:
     match: PrefixMatch = PrefixMatch()  # noqa: RUF009 (a tuple is immutable)
 
     due_at: float = math.inf
-    """The time of the first token that the pull promised: `target_at` or `deadline_at`."""
+    """The time of the first token that the pull promised: from `target_at` to `deadline_at`."""
     start_by: float = math.inf
     """The end of its pacing delay, once it is the next prefill."""
     done_tokens: int = 0

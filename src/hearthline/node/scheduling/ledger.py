@@ -479,6 +479,7 @@ def _create_job(message: Reserve, now: float) -> Job:
         target_at=now + target_s,
         deadline_at=now + message.time_left_ms / 1000,
         tenant_key=message.tenant_key,
+        is_moved=message.priority is Priority.ACCEPTED,
         is_suspect=message.is_suspect,
         crashes=message.crashes,
     )
@@ -496,8 +497,7 @@ def _check_deadline(
         job.start_deadline_at = job.deadline_at + max_overrun_ms / 1000
     # The router has allowed for a round trip within the hold; only time beyond it is lost.
     # Moved work has no deadline, and its next grant would wait for the same slow commit.
-    is_moved = reservation.message.priority is Priority.ACCEPTED
-    held_until = now if is_moved else min(now, reservation.expires_at)
+    held_until = now if job.is_moved else min(now, reservation.expires_at)
     extension_s = held_until - pulled_at + _GRANT_TOLERANCE_S
     time_left_s = job.deadline_at + extension_s - now
     first_token_s: float | None

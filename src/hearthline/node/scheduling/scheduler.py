@@ -28,6 +28,9 @@ _SAME_READ_S = 0.001
 """Outputs that are closer came in one read, and may all have preceded the running prefill."""
 _FURTHER_LONG_SAFETY_FACTOR = 3.0
 """Replaces `SAFETY_FACTOR` for a long job on a GPU that already has one."""
+_MOVE_DELAY_FACTOR = 2.0
+_MOVE_DELAY_MARGIN_S = 1.0
+"""Together they limit a moved job's delay, below that at which its router would replace it."""
 _MAX_PACING_DEBT_S = 0.5
 """The limit on a stream's pacing debt.
 
@@ -96,9 +99,15 @@ class PrefillScheduler:
         if wait_s is not None or requires_target or job.due_at == job.deadline_at:
             return wait_s
         job.due_at = job.deadline_at
-        if any(map(Job.is_long, self.queue)):
-            return self._try_insert(job, _FURTHER_LONG_SAFETY_FACTOR, now)
-        return self._try_insert(job, parameters.SAFETY_FACTOR, now)
+        has_long_job = any(map(Job.is_long, self.queue))
+        factor = _FURTHER_LONG_SAFETY_FACTOR if has_long_job else parameters.SAFETY_FACTOR
+        wait_s = self._try_insert(job, factor, now)
+        if wait_s is not None and job.is_moved:
+            # Its deadline grows with each search, and new work would overtake it until then.
+            earlier_times = [each.due_at for each in self.queue[: self.queue.index(job)]]
+            due_at = now + _MOVE_DELAY_FACTOR * wait_s + _MOVE_DELAY_MARGIN_S
+            job.due_at = min(job.due_at, max([due_at, *earlier_times]))
+        return wait_s
 
     def predict_granted_s(self, job: Job, now: float) -> float:
         """Return the time to the first token of a queued job, if no other hold is granted."""

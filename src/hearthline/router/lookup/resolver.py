@@ -97,6 +97,7 @@ class Resolver:
         self._names = names
         self._renamed_metros = renamed_metros
         self.active_count = 0
+        """The queries that a drain waits for. It hands receipts over instead."""
         self._waiting_count = 0
         self._polled_bytes = 0
         self._owner_query_ids: set[str] = set()
@@ -130,7 +131,7 @@ class Resolver:
         origin = parse_request_id(query.request_id, query.tenant)
         if not origin:
             raise RequestError(failures.NOT_FOUND)
-        self.active_count += 1
+        self.active_count += (is_client_call := query.receipt is None)
         try:
             if (metro := await self.find_present_name(origin.metro)) != self._metro:
                 return await self._query_other_metro(metro, query, sink)
@@ -162,7 +163,7 @@ class Resolver:
                 failure = failures.ARCHIVE_DAMAGED
             raise failures.create_client_error(failure, self._runtime.add_jitter) from None
         finally:
-            self.active_count -= 1
+            self.active_count -= is_client_call
 
     async def find_present_name(self, metro: str) -> str:
         """Return the name of the metro that has the IDs of `metro`, which it may have been called.
