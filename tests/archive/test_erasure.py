@@ -6,7 +6,7 @@ import random
 
 import pytest
 
-from hearthline.archive import janitor
+from hearthline.archive import janitor, markers
 from hearthline.archive.archive import Absence, Archive
 from hearthline.archive.encoding import DamagedObjectError
 from hearthline.archive.index import IndexCache
@@ -139,6 +139,15 @@ async def test_locations_are_recovered_from_a_segment_with_erased_and_damaged_re
     await segments.erase_records(segment.name, erased)
     assert await segments.recover_locations({7}) == locations
     assert await segments.recover_locations({8}) == {}
+
+
+@pytest.mark.parametrize(("step", "end_index"), [(1, None), (10, None), (250, 4001)])
+async def test_listings_find_only_existing_markers_and_end_where_those_are_sparse(step, end_index):
+    objects, request_ids = MemoryObjectStore(), [build_id(index) for index in range(10_000)]
+    for request_id in request_ids[1:]:
+        await markers.create_marker(objects, request_id)
+    found = await markers.find_listed_markers(objects, request_ids[::step])
+    assert found == set(request_ids[step:end_index:step])
 
 
 async def test_minute_that_cannot_be_read_delays_no_other_erasure():

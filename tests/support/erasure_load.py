@@ -11,11 +11,13 @@ from hearthline.jobs import JobRunner, process_items
 from hearthline.journal.state import JournalState
 from hearthline.objects.interface import ObjectStoreUnavailableError
 from hearthline.router.batches import ids
-from hearthline.router.batches.cleaner import BatchCleaner
+from hearthline.router.batches.cleaner import BatchCleaner, pace_cleaner
 from hearthline.router.batches.operations import Operations
+from hearthline.router.batches.pacing import CpuPacer
 from hearthline.router.batches.records import MAX_RETENTION_S, FileRecord, PartId, Parts
 from hearthline.router.batches.store import BatchStore
 from hearthline.router.config import BatchLimits
+from hearthline.router.fleet.loop_lag import LoopLag
 from hearthline.router.maintenance import ERASURE_INTERVAL_S
 from hearthline.testbed.simulator.objects import MemoryObjectStore
 from tests.support.records import build_id
@@ -124,7 +126,8 @@ def measure_file_erasure(file_count, loss_probability, *, is_expiry):
             await operations.delete_file("acme", file_key)
 
         runner = JobRunner(loop.time, lambda delay_s: delay_s, lambda: True)
-        job = asyncio.create_task(BatchCleaner(_ClockedStore(objects)).run(runner))
+        paced_objects = pace_cleaner(objects, CpuPacer(LoopLag(), loop.time))
+        job = asyncio.create_task(BatchCleaner(_ClockedStore(paced_objects)).run(runner))
         failed_keys = await process_items(
             () if is_expiry else file_keys, delete_file, concurrency=256
         )

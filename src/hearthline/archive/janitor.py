@@ -16,9 +16,12 @@ from hearthline.storage_errors import DamagedDataError, OutageError
 MAX_ERASURE_COUNT = 20 * MAX_LIST_COUNT
 """The most erasures that go through their steps together. Each step waits for its slowest call."""
 
-_SMALL_CALL_CONCURRENCY = 160
-"""An erasure takes two small calls, so 300 a second keep about 50 open at 85 ms each."""
-_SEGMENT_CONCURRENCY = 16
+_SMALL_CALL_CONCURRENCY = 96
+"""An erasure takes one or two small calls, so 300 a second keep 25 to 50 open at 85 ms each.
+
+Many more at once would fill the router's core.
+"""
+_SEGMENT_CONCURRENCY = 24
 _MAX_TRY_COUNT = 3
 _LOOKUP_INTERVAL_MS = 5000
 """The requests that were created within this time are looked up together, and fail together."""
@@ -105,8 +108,9 @@ async def _erase_requests(
     await run_step(old_ids, check_journal)
     await run_step(groups, search_index, concurrency=_SEGMENT_CONCURRENCY)
     # The delete may have failed before its marker, without which zeros read as a lost request.
+    marked_ids = await markers.find_listed_markers(objects, locations)
     for request_id in await run_step(
-        list(locations),
+        [each for each in locations if each not in marked_ids],
         ensure_marker,
         concurrency=_SMALL_CALL_CONCURRENCY,
     ):

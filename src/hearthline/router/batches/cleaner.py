@@ -7,9 +7,12 @@ from typing import NamedTuple
 
 from hearthline.archive.concurrency import map_concurrently
 from hearthline.jobs import JobRunner, process_items
+from hearthline.objects.interface import ObjectStore
 from hearthline.router.batches import ids
+from hearthline.router.batches.pacing import CpuPacer, PacedObjectStore
 from hearthline.router.batches.records import MAX_RETENTION_S
 from hearthline.router.batches.store import BatchStore, Check, QueuedBatch
+from hearthline.router.tenant_slots import TenantSlots
 from hearthline.storage_errors import DamagedDataError
 
 _INTERVAL_S = 5.0
@@ -35,6 +38,11 @@ class _TenantView(NamedTuple):
     """By their data keys."""
     removed_keys: list[str]
     """The data keys of the files whose records this pass has deleted."""
+
+
+def pace_cleaner(objects: ObjectStore, pacer: CpuPacer) -> ObjectStore:
+    """Give the cleaner slots of its own, so that it takes none from its tenants' calls."""
+    return PacedObjectStore(objects, pacer, TenantSlots(_CONCURRENCY, _CONCURRENCY))
 
 
 class BatchCleaner:

@@ -58,10 +58,12 @@ class CpuPacer:
 class PacedObjectStore(ObjectStore):
     """Leaves half of the router's concurrent calls to the archive and the registry."""
 
-    def __init__(self, objects: ObjectStore, pacer: CpuPacer) -> None:
+    def __init__(
+        self, objects: ObjectStore, pacer: CpuPacer, slots: TenantSlots | None = None
+    ) -> None:
         self._objects = objects
         self._pacer = pacer
-        self._slots = TenantSlots(_MAX_TENANT_CALL_COUNT, _MAX_CALL_COUNT)
+        self._slots = slots or TenantSlots(_MAX_TENANT_CALL_COUNT, _MAX_CALL_COUNT)
 
     async def write_object(self, path: str, data: bytes, version: str | None) -> bool:
         async with self._hold_slot(path):

@@ -14,7 +14,7 @@ from hearthline.objects.interface import ObjectStoreUnavailableError
 from hearthline.protocol.errors import Failure, RequestError
 from hearthline.registry.key_proofs import KeyProof
 from hearthline.router import failures
-from hearthline.router.batches.cleaner import BatchCleaner
+from hearthline.router.batches.cleaner import BatchCleaner, pace_cleaner
 from hearthline.router.batches.feeder import Feeder
 from hearthline.router.batches.ids import BatchKey, FileKey, Location
 from hearthline.router.batches.operations import (
@@ -75,6 +75,10 @@ class BatchService:
         self.bulk_pacer = CpuPacer(router.fleet.loop_lag, router.runtime.get_time, BULK_DELAY_S)
         objects = PacedObjectStore(router.objects, pacer)
         self.store = BatchStore(objects, router.store, router.journal.state)
+        cleaner_objects = pace_cleaner(router.objects, pacer)
+        self._cleaner = BatchCleaner(
+            BatchStore(cleaner_objects, router.store, router.journal.state)
+        )
         self._router = router
         self._feeder = Feeder(router, self.store, codec, pacer, self.bulk_pacer)
         limits = router.config.batch_limits
@@ -107,7 +111,7 @@ class BatchService:
         )
 
     def list_loops(self) -> list[Loop]:
-        return [self._feeder.run(), BatchCleaner(self.store).run(self._router.jobs)]
+        return [self._feeder.run(), self._cleaner.run(self._router.jobs)]
 
     async def list_locations(
         self, list_keys: RoutedCall[KeyQuery, list[str]], caller: Caller, query: KeyQuery
