@@ -22,7 +22,7 @@
 | `test_retries_take_no_slots_from_first_attempts` | At one commit its shares differed by 2.1 and 2.6 points, against a limit of 2 |
 | `test_restored_journal_serves_no_older_outcome_while_the_object_store_is_down` | At one commit the deleted request got `request_deleted`, which is true, instead of `archive_unavailable` |
 
-**Fix:** Seven tests no longer depend on their draws.
+**Fix:** Nine tests no longer depend on their draws.
 
 | Test | Change |
 |---|---|
@@ -31,6 +31,8 @@
 | `test_creation_that_was_never_sent_is_refused_and_stores_nothing` | It takes the earliest run, and not that of the first home |
 | `test_random_faults_expose_a_write_by_an_ended_session` | It tries up to 1,000 seeds, of which about one in 80 finds the planted bug |
 | `test_only_a_long_prompt_interrupts_flex_work_for_a_faster_gpu` | The fast GPU wins only about half of the draws, so its one run passed by luck. It now needs one of 16 runs, against none without the fix |
+| `test_idle_fleet_refuses_nothing_when_every_link_turns_gray` | Its one run had a refusal for 9 of 48 draws ([K86](K86.md)). Now no run without loss may have one, nor the median of 15 runs with loss |
+| `test_metro_serves_and_expires_outcomes_after_corruption_of` | It expects an intact answer if the archiver had read it just before the corruption |
 | The expected failures of [K51](K51.md) and [K1043](K1043.md) | They try seeds until one fails |
 
 **Failed attempts:** The tests of K661 and K86 were changed to bound the refusals of 8 and 12 runs, and the test of the ended session to delay the sweep. An independent model-run review found all three weaker, so they were restored.

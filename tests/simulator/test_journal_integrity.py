@@ -43,6 +43,14 @@ def test_metro_serves_and_expires_outcomes_after_corruption_of(name):
     )
     database, (first_id, second_id, _) = cluster.journals[METRO].database, cluster.routers
 
+    archiving_keys = set()
+
+    def observe_read(sender, transaction, result):
+        if transaction.is_bulk and sender.name != second_id:
+            archiving_keys.update(each.key for each in result.entries)
+
+    cluster.journals[METRO].observers.append(observe_read)
+
     async def check_service():
         await commit_change(cluster, first_id, CreateTenant("a"), AddKey("a", KEY_HASH))
         await commit_change(cluster, first_id, RevokeKey(KEY_HASH))
@@ -61,8 +69,9 @@ def test_metro_serves_and_expires_outcomes_after_corruption_of(name):
             or (
                 (bill := bills.get(key.replace(keys.OUTCOME, keys.BILL)))
                 and decode_value(bill.value, StoredBill).new_outcome
+                and key not in archiving_keys
             )
-        ]  # The archive has a copy of every other outcome.
+        ]  # The archive or the archiver has a copy of every other outcome.
         puts = [(k, rng.choice(CORRUPT_VALUES)) for k in (targets if b"/" in prefix else [prefix])]
         database.apply_transaction(Transaction(puts=puts))
         cluster.routers[second_id].kill()
