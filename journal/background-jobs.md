@@ -28,9 +28,9 @@ Deletes arrive in random order over segments of 600 records.
 
 | Deletes a second | Median | 99% | Longest |
 |---|---|---|---|
-| 30 | 10 s | 17 s | 19 s |
-| 300 | 29 s | 44 s | 49 s |
-| 450 | 48 s | 76 s | 80 s |
+| 30 | 7 s | 15 s | 16 s |
+| 300 | 27 s | 50 s | 57 s |
+| 450 | 44 s | 98 s | 121 s |
 
 Release 0.9.0 finished about 30 a second without any loss, and none with it. The steps on the way, at 300 a second:
 
@@ -41,10 +41,20 @@ Release 0.9.0 finished about 30 a second without any loss, and none with it. The
 | 160 open calls | 145 s |
 | Three tries within a pass, and a pass every 3 s | 65 s |
 | A failed item is repeated at once, and not behind the others | 49 s |
+| Markers found by listings, and 96 open calls, for the sake of chat | 57 s |
 
 The first two rows ran for 90 s, with a model in which every lost reply failed its call after 2 s.
 
 Deletes that each hit another segment cost a read and a write of that segment. 300 a second of those would move about 180 MB/s, and were not measured.
+
+`scripts/archive-benchmark responses:30 deleted:120 --routers 5` deletes each of 300 streamed responses a second on real processes, on ten cores. Its store loses no reply, and had its file on a tmpfs: on a disk, that fake store is the limit.
+
+| Version, one run each | Clean without deletes | Clean with them | The oldest pending erasure, sampled every 30 s |
+|---|---|---|---|
+| A read of each marker, and 160 open calls | 99.3% | 96.7% | 53 s |
+| Listings, and 96 open calls | 100% | 99.7% | 51 s |
+
+A delete costs the routers about 5 ms and the replicas about 7 ms, so that rate almost doubles a metro's CPU time. The streams that were not clean were refused with `fleet_busy`.
 
 ## Files
 
@@ -56,7 +66,8 @@ The same benchmark deletes 20,000 files of one tenant, 256 at a time and without
 | Stored data first, 160 at once, and one listing for a tenant's parts | 0.7, 81, 110 s | 35, 65, 119 s |
 | A failed delete asks for a check at once, and a failed item is repeated at once | 0.7, 13, 19 s | 34, 65, 66 s |
 
-An expired file takes three calls until its data is gone, and eight more afterwards. So 160 open calls give about 500 files a second, which leaves 96 of a router's calls to other work.
+An expired file takes three calls until its data is gone, and eight more afterwards. So 160 open calls give about 500 files a second. The cleaner has those slots to itself, and pauses while the router lags.
+It used to share 32 with each tenant's calls, which the first row leaves out.
 
 ## Freeing space
 

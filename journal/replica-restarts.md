@@ -39,4 +39,15 @@ Equal hashes end a comparison. In any other case etcd's hash decides as before, 
 
 ## Measurements
 
+`scripts/journal-benchmark load --requests-per-s 600 --line-share 0.5 --size-mb 120` kills a follower and restarts it, with about 250 MB in use. The three replicas and their five clients shared four saturated cores of a busy machine.
+Each row is one run of each version, one after the other on the same cores.
+
+| Absence | Until it serves: before, after | Commits over 100 ms in the last two thirds of the run: before, after |
+|---|---|---|
+| 10 s | 21.5 s, 11.6 s | 20%, 8% |
+| 45 s, which needs a copy | 29.5 s, 17.3 s | 26%, 15% |
+
+Those cores had slow commits also without a fault. An earlier pair with the longer absence, on different cores, took 35 and 9.4 s, and the new version's slowest commit then took 148 ms.
+`site-loss` and the soak were not repeated at full size with this change.
+
 `scripts/journal-faults --disk-faults` passed 48 rounds with 46 bad disks, and lost none of 54,070 writes.

@@ -14,5 +14,5 @@
 
 **Test:** `tests/journal/test_credentials.py`
 
-**Failed attempts:** The epoch now advances only once no replica trusts the old authority, instead of at each replica's restart. That leaves one pause of three.
+**Failed attempts:** The epoch now advances only once no replica trusts the old authority, instead of at each replica's restart. That leaves one pause of three: 3.5 s in one run on real processes.
 etcd reloads certificates, as [a restart](../replica-restarts.md) uses, but no authority. Trusting two epochs at once would take two more rolling restarts, and would open the gate that keeps a forked replica out.

@@ -19,4 +19,9 @@ One copy of 2 GB stalled commits for 1.5 s. A stall of 10 s was not reproduced; 
 **Fix:** The file is [scanned in place](../damaged-replicas.md#the-scan). With three scans of 690 MB at once, alternately, the longest gap between commits was 279, 334 and 452 ms with copies, and 111, 212 and 22 ms without.
 Staggering the scans would have left the stall of each single copy.
 
-**Test:** `tests/journal/replicas/test_database_file.py::test_running_member_is_scanned_without_a_copy`
+The replica's unit also has ten times the default `CPUWeight` and `IOWeight`.
+
+**Failed attempts:** With 16 busy loops on a journal's two cores, 11.5% of the commits took over 100 ms, and the slowest 794 ms. With the loops at a tenth of the weight, by `nice`, 0.2% did, and the slowest took 135 ms.
+That does not help against another virtual machine, or writes that are already in a disk's queue. A commit needs an fsync on a majority, so no design avoids a stall of those disks.
+
+**Test:** `tests/journal/replicas/test_database_file.py::test_running_member_is_scanned_without_a_copy`, and the expected failure in `tests/journal/replicas/test_slow_disk.py`

@@ -10,7 +10,7 @@ from prometheus_client import CollectorRegistry
 
 from hearthline.replica import operations
 from hearthline.replica.etcd_process import compute_batch_limits
-from hearthline.store.interface import ABSENT, PRESENT, Transaction
+from hearthline.store.interface import ABSENT, PRESENT, StoreUnavailableError, Transaction
 from hearthline.store.witness.metrics import WitnessCollector
 from tests.support.expected_failures import expect_failure
 from tests.support.journal import ReplicaGroup, assert_recovered, start_router_load
@@ -82,6 +82,17 @@ async def test_replica_leads_a_lagging_one_with_a_slow_disk_without_a_restart(tm
 
         await wait_for_result(has_ended)
         assert etcd_process.is_running()
+
+
+@expect_failure("K880: each commit waits for an fsync", raises=StoreUnavailableError)
+async def test_commit_succeeds_while_other_work_stalls_the_disk(tmp_path):
+    with contextlib.closing(ReplicaGroup(tmp_path, 1)) as group:
+        group.enable_fsync_delays()
+        await group.bootstrap()
+        async with contextlib.AsyncExitStack() as stack:
+            stack.push_async_callback((store := await group.open_store()).close)
+            group.set_fsync_delay(20, "a")
+            await store.transact(Transaction(puts=[(b"key", b"")]))
 
 
 async def test_overlapping_batches_keep_each_chain_and_the_fence_through_faults(tmp_path):
