@@ -17,6 +17,7 @@ The figures are simulated: 48 prompts of 1 MB that are read at 3 MB/s, and the s
 | **Claim, hold the attempt, and then read** | 0 | 3.5 s |
 
 The hold is an ordinary `Adopt` whose events the router discards, so homes of earlier releases obey it. It is sent only if the read takes over 0.2 s, and it ends with the router's session.
+A large prompt's read is repeated for 30 s. The first version released the hold after one timeout, so a journal's pause of 6 s during the adoption stopped the attempts.
 
 A claimed request is now ownerless in memory until its prompt arrives. Queries wait for that at the adopter. Otherwise each router that a client polled would take the request again after 3 s, and start the read anew.
 The read also checks the record's revision, because another router may have taken the request meanwhile.

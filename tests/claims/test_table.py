@@ -286,3 +286,15 @@ async def test_claim_that_is_archived_as_its_predecessor_expires_holds():
     assert await metro.vote(key_hash, "second") == "second"
     await metro.sweep_at(expiry_s + MIN_ARCHIVED_AGE_S + 1)
     assert await metro.vote(key_hash, "third") == "second"
+
+
+@pytest.mark.parametrize(
+    ("time_s", "copy_id", "expected_id"),
+    [(30, "req_9", "req_5"), (90, "req_1", "req_5"), (90, "req_9", "req_9")],
+)
+async def test_copy_replaces_only_an_earlier_claim_past_its_retention(time_s, copy_id, expected_id):
+    metro = Metro()
+    await metro.vote(NEW_HASHES[0], "req_5")
+    metro.set_time(time_s)
+    await metro.table.store_copy(NEW_HASHES[0], Claim(copy_id, b"", 60.0), age_s=0.0)
+    assert (await metro.table.read_slot(NEW_HASHES[0])).claim.request_id == expected_id

@@ -365,3 +365,20 @@ def test_attempt_is_adopted_while_commits_take_5_s():
 def test_attempts_with_large_prompts_survive_their_router(monkeypatch, has_many_prompts):
     request_count = 48 if has_many_prompts else 12
     assert count_runs_after_adoption(monkeypatch, request_count, 3e6) == request_count
+
+
+def test_held_attempts_survive_a_short_outage_of_the_journal(monkeypatch):
+    read_work, send_attempt = RequestJournal.read_claimed_work, SimulatedStore._send_attempt
+    read_times = []
+
+    def record_read(*arguments):
+        read_times.append(asyncio.get_running_loop().time())
+        return read_work(*arguments)
+
+    def send_outside_outage(*arguments, **options):
+        if not (read_times and 2 < asyncio.get_running_loop().time() - read_times[0] < 9):
+            send_attempt(*arguments, **options)
+
+    monkeypatch.setattr(RequestJournal, "read_claimed_work", record_read)
+    monkeypatch.setattr(SimulatedStore, "_send_attempt", send_outside_outage)
+    assert count_runs_after_adoption(monkeypatch, 24, 3e6) == 24

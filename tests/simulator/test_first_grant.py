@@ -88,12 +88,16 @@ def create_stalling_cluster(monkeypatch, step, stall_s, **scenario_fields):
     return cluster
 
 
-def run_submissions(cluster, key, *delays_s, **options):
+def run_submissions(cluster, key, *delays_s, follows_heartbeat=False, **options):
     """Submit through another router after each delay, counted from the start."""
     records = []
 
     async def submit_after(router_id, delay_s):
         await asyncio.sleep(delay_s)
+        membership = cluster.routers[router_id].router.membership
+        renewed_at = membership.renewed_at
+        while follows_heartbeat and membership.renewed_at == renewed_at:
+            await asyncio.sleep(0.005)
         return await submit_request(cluster, router_id, idempotency_key=key, **options)
 
     async def submit_all():
@@ -108,7 +112,9 @@ def run_submissions(cluster, key, *delays_s, **options):
 @pytest.mark.parametrize("stall_s", [0.3, 0.8, 1.1, 1.7])
 @pytest.mark.parametrize("step", ["acceptance", "commit", "before_send", "after_send"])
 def test_request_starts_in_time_or_is_refused_unstarted(monkeypatch, step, stall_s, key):
-    run, (record,) = run_submissions(create_stalling_cluster(monkeypatch, step, stall_s), key, 0)
+    """Just before a heartbeat, a stall of 1.7 s would also put the router's session in doubt."""
+    cluster = create_stalling_cluster(monkeypatch, step, stall_s)
+    run, (record,) = run_submissions(cluster, key, 0, follows_heartbeat=stall_s == 1.7)
     (call,) = record.calls
     is_after_grant = step == "after_send" or (step == "commit" and not key)
     if record.request_id or is_after_grant or stall_s == 0.3:

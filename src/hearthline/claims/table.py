@@ -257,11 +257,13 @@ class ClaimTable:
                 return slot.build_vote(claim)
 
     async def store_copy(self, key_hash: bytes, claim: Claim, age_s: float) -> None:
-        """Store the claim of a winning request, unless the key has one within its retention."""
+        """Store the claim of a winning request, unless the key has a later or an unexpired one."""
         while True:
             slot = await self.read_slot(key_hash)
-            if slot.claim == claim or not (
-                slot.claim is None or slot.build_vote(slot.claim).is_past_retention
+            # After an outage of the object store, `age_s` can be much too low.
+            if (stored := slot.claim) and not (
+                slot.build_vote(stored).is_past_retention
+                and stored.creation_order < claim.creation_order
             ):
                 return
             write = Transaction(slot.conditions, [slot.build_put(claim, age_s)])

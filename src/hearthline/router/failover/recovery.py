@@ -7,11 +7,12 @@ request from a live owner is as safe as taking it from a dead one, and loses no 
 import asyncio
 import contextlib
 import logging
+import math
 import zlib
 from collections import defaultdict
 from collections.abc import Sequence
 
-from hearthline.journal.records import LARGE_WORK_BYTES, Record
+from hearthline.journal.records import LARGE_WORK_BYTES, Record, Work
 from hearthline.journal.requests import OwnershipLostError, VersionedRecord
 from hearthline.protocol.messages import MAX_UNCLAIMED_COUNT, Cancel
 from hearthline.protocol.request_ids import parse_metro
@@ -31,6 +32,7 @@ _MAX_CLAIM_COUNT = 128
 """The limit on the claims that await their commit."""
 _MAX_READ_BYTES = 4 << 20
 """The limit on the prompts being read, for started requests and again for queued flex work."""
+_READ_RETRY_TIMEOUT_S = 30.0
 _UNCLAIMED_RETRY_DELAY_S = 0.5
 _PROBE_TIMEOUT_S = 0.5
 """The time that a probe may take beyond two round trips."""
@@ -244,10 +246,7 @@ class Recovery:
                 if current.record.node_id:
                     hold = hold_attempt(self._fleet, membership, current)
                     stack.callback(self._runtime.spawn_task(hold).cancel)
-                if not is_backlog:
-                    await stack.enter_async_context(self._running_reads.hold_bytes(work_bytes))
-                wall_time = self._runtime.get_wall_time()
-                current, work = await self._journal.read_claimed_work(current, wall_time)
+                current, work = await self._read_work(current, 0 if is_backlog else work_bytes)
             except OwnershipLostError:
                 return False
             except StoreUnavailableError:
@@ -260,6 +259,24 @@ class Recovery:
                 fields = {"request_id": request_id, "previous_owner": previous.record.owner}
                 _logger.info("request adopted", extra=fields)
         return True
+
+    async def _read_work(
+        self, current: VersionedRecord, byte_count: int
+    ) -> tuple[VersionedRecord, Work]:
+        """Repeat the read of a running attempt's large prompt, since a failure ends its hold."""
+        record, runtime, timeout_at = current.record, self._runtime, math.inf
+        while True:
+            try:
+                async with contextlib.AsyncExitStack() as stack:
+                    if byte_count:
+                        await stack.enter_async_context(self._running_reads.hold_bytes(byte_count))
+                    return await self._journal.read_claimed_work(current, runtime.get_wall_time())
+            except StoreUnavailableError:
+                timeout_at = min(timeout_at, runtime.get_time() + _READ_RETRY_TIMEOUT_S)
+                is_held = record.node_id and record.owner == self._membership.session_id
+                if not (is_held and record.large_work_bytes and runtime.get_time() < timeout_at):
+                    raise
+            await asyncio.sleep(runtime.add_jitter(_RESWEEP_DELAY_S))
 
     def _get_claiming_session(self, previous: VersionedRecord, is_forced: bool) -> str | None:
         """Return this router's session, or None if it must not claim `previous` now."""
