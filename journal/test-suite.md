@@ -87,7 +87,7 @@ or with a suffix on each purpose in `Scheduler.create_rng`, found two bugs that 
 [K1042](bugs/K1042.md) lists the tests that remain sensitive.
 
 After the fixes to 0.9.0, eight other suffixes ran nine of those tests. Seven passed with all eight. The deadline test of flex reservations failed with one, and the three seeds that expose a write by an ended session missed it with four.
-That test now searches further seeds, as the other planted bugs do. Of twelve seeds of the overload, two served under 99% of the requests within a share, one kept only 91.7% of the peak goodput, and one had busy replies of 583 ms at p99.
+A search of further seeds found nothing in 11 minutes once adoptions were quicker, so that test now delays them. Of twelve seeds of the overload, two served under 99% of the requests within a share, one kept only 91.7% of the peak goodput, and one had busy replies of 583 ms at p99.
 
 On real processes, a comparison of two replicas failed in 2 of 22 runs. The first guess was that a refused snapshot always makes the voters restart etcd, and the test was made to wait for that.
 In fact the helper `wait_for_voters` checked one replica after another, and returned while the first was restarting. It now needs all to vote at once, and the test has its original assertion.

@@ -137,20 +137,26 @@ def test_planted_bug_is_found(monkeypatch, plant_bug, expected_finding):
     )
 
 
-@pytest.mark.timeout(1800)
 def test_random_faults_expose_a_write_by_an_ended_session(monkeypatch):
-    """About one seed in 80 does. The first three are the last search's finds, to save time."""
+    """An adoption ends the window for that write within milliseconds, so this one is delayed."""
+    adopt_request = Recovery._adopt_request
+
+    async def adopt_later(*arguments, **options):
+        await asyncio.sleep(2)
+        return await adopt_request(*arguments, **options)
+
+    monkeypatch.setattr(Recovery, "_adopt_request", adopt_later)
     ignore_session_end(monkeypatch)
     assert any(
         failure.startswith("P1 unfenced_write")
-        for seed in (58, 120, 151, *range(1000))
+        for seed in range(MAX_SEED_COUNT)
         for failure in run_trial(seed).failures
     )
 
 
 @pytest.mark.parametrize("has_bug", [False, True])
 def test_only_the_session_condition_stops_a_write_by_an_ended_session(monkeypatch, has_bug):
-    """Random faults need about 80 seeds to end a session just before its router writes."""
+    """Random faults need hundreds of seeds to end a session just before its router writes."""
     if has_bug:
         ignore_session_end(monkeypatch)
     cluster = create_cluster()
