@@ -10,8 +10,8 @@
 
 **Cause:** Only the agent read an image's header, after the acknowledgement.
 
-**Fix:** The router runs the agent's check for a background request.
+**Fix:** The router runs the agent's check on the first 3 KB of each image. Only the agent finds the size of a JPEG whose header is longer.
 
-**Cost:** The router decodes such a request's images from base64, at about 5 ms for each MB.
+**Cost:** About 12 µs for each image.
 
-**Test:** `tests/api/test_responses.py::test_background_request_with_an_unknown_image_format_is_refused`
+**Test:** `tests/api/test_responses.py::test_request_with_an_unknown_image_format_is_refused`

@@ -493,10 +493,11 @@ async def test_large_format_is_repeated_without_its_schema(sdk, service):
     assert len(service.submissions[0].api_context) < 1000
 
 
-async def test_background_request_with_an_unknown_image_format_is_refused(http, service):
+@pytest.mark.parametrize("fields", [{}, {"stream": True}, {"background": True}], ids=str)
+async def test_request_with_an_unknown_image_format_is_refused(http, service, fields):
     """K1682."""
     image = {"type": "input_image", "image_url": f"data:image/png;base64,{40 * 'A'}"}
-    body = {"model": MODEL, "input": [{"role": "user", "content": [image]}], "background": True}
+    body = {"model": MODEL, "input": [{"role": "user", "content": [image]}], **fields}
     reply = await http.post(RESPONSES, json=body)
     assert (reply.status, service.submissions) == (400, [])
     assert "expected PNG" in (await reply.json())["error"]["message"]

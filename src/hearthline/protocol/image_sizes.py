@@ -21,14 +21,17 @@ _NON_BASE64_BYTES = bytes(set(range(256)) - set(f"{ascii_letters}{digits}+/".enc
 _FRAME_MARKERS = frozenset(range(0xC0, 0xD0)) - {0xC4, 0xC8, 0xCC}
 
 
-def check_image_sizes(request: dict[str, Any]) -> None:
-    """Raise `RequestError` if the images of `request` exceed `MAX_PIXEL_COUNT` together."""
+def check_image_sizes(request: dict[str, Any], max_url_length: int | None = None) -> None:
+    """Raise `RequestError` if the images of `request` exceed `MAX_PIXEL_COUNT` together.
+
+    A header beyond `max_url_length` counts as truncated.
+    """
     pixel_count = 0
     for message in request.get("messages", ()):
         for part in message["content"] if isinstance(message.get("content"), list) else ():
             match part:
                 case {"image_url": {"url": url}}:
-                    pixel_count += abs(math.prod(read_image_size(url)))
+                    pixel_count += abs(math.prod(read_image_size(url[:max_url_length])))
     if pixel_count > MAX_PIXEL_COUNT:
         raise create_invalid_request_error(
             f"the images have {pixel_count} pixels, expected at most {MAX_PIXEL_COUNT}"

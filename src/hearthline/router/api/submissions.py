@@ -24,6 +24,8 @@ from hearthline.router.requests.interfaces import (
     Submission,
 )
 
+_IMAGE_HEADER_LENGTH = 4096
+"""How much of an image's URL is decoded. The agent checks it all, after the acknowledgement."""
 _MAX_PROMPT_BYTES = 4 * inputs.MAX_BODY_BYTES
 _MAX_STORED_INPUT_BYTES = 3 * inputs.MAX_BODY_BYTES // 2
 """The limit on stored input.
@@ -132,8 +134,7 @@ class SubmissionBuilder:
         model = self._catalogue.get_model(name)
         engine_request = build_engine_request(parsed.chat_fields, model)
         engine_request["model"] = name
-        if parsed.mode is Mode.BACKGROUND:  # Its reply precedes the agent's check.
-            check_image_sizes(engine_request)
+        check_image_sizes(engine_request, _IMAGE_HEADER_LENGTH)
         if is_prewarm := parsed.options.is_prewarm:
             limit_to_prefill(engine_request)
         body, defaults = msgspec.json.encode(engine_request), msgspec.structs.asdict(model.sampling)
