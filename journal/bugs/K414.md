@@ -25,3 +25,5 @@
 **A later failure:** With the fix, that round took 21.6 s, but round 11 of the same seed exceeded the 40 s, with nothing paused. The restarted member of a bare majority took 9 s to begin verifying its checksums and 11 s to finish, and the second of two empty replicas was still a learner at the limit. The cause of those times is unknown.
 
 With `--disk-faults`, round 7 of seed 881523 failed similarly while other tests shared its five cores. Two members of a bare majority took 16 s to verify their checksums, and the second of two bad disks had not rejoined at the limit. Four replicas voted, and that round's writes were not checked. Alone on those cores, the round took 18 s, and rounds 0 to 10 passed before a time limit ended the run.
+
+With the faster restart of [K1970](K1970.md), neither failure recurred. Seed 1 passed 13 rounds on about one core, with a slowest recovery of 27.7 s, and seed 881523 passed 9 rounds on two, with 16.3 s.

@@ -15,7 +15,7 @@
 **Cause:** Unlike in [K26](K26.md), etcd committed nothing: its metrics showed no leader, and one fsync every 0.7 s. A voter syncs its vote before it responds, and a candidate starts another
 term after 200 to 400 ms. After a leader's kill, elections succeeded in 9 of 9 runs with fsyncs of 0.15 to 0.3 s, and within 15 s in none of 9 with 0.35 to 1.1 s. A leader usually keeps its role on such disks, which hid the bug.
 
-**Fix:** etcd reads its timeout only at its start, but counts it in ticks, and drops those that it misses. So after one fsync without a leader, each supervisor suspends etcd for most of the time, until the first commit.
+**Fix:** etcd reads its timeout only at its start, but counts it in ticks, and drops those that it misses. So after two fsyncs without a leader, each supervisor suspends etcd for most of the time, until the first commit.
 That makes the timeout three fsyncs (`replica/election_clock.py`). A slow leader also keeps its role if its successor would need a slow follower.
 
 If that does not apply, or fails for 16 fsyncs, a supervisor restarts etcd with four times the fsync time as its timeout, up to 10 s.
@@ -28,6 +28,7 @@ etcd serves no metrics before its first election. Until then, the supervisors us
 | An earlier restart | 18 s | 31 s | 60 s |
 | [One etcd process](../replica-restarts.md) for that restart | 12.5 s | 16.5 s | 32 s |
 | The slowed clock, in six runs | 4.0 to 5.2 s | 7.0 to 7.7 s | 10 to 16 s |
+| The same after [K2181](K2181.md), in one run | 6.0 s | 7.0 s | 12.6 s |
 
 An election and a commit take at least four consecutive fsyncs.
 

@@ -5,7 +5,8 @@ import collections
 
 import pytest
 
-from hearthline.journal import bill_recovery
+from hearthline.journal import archiver, bill_recovery
+from hearthline.journal.requests import RequestJournal
 from hearthline.testbed.simulator.usage import list_written_usage
 from tests.support.expected_failures import expect_failure
 from tests.support.journal_simulation import restore_database, run_script
@@ -29,7 +30,10 @@ def check_bills(backup_step, loss_count=1):
 
     async def run_steps():
         backups = {"empty": {}, "before": dict(database.entries)}
-        paid, late, _ = await asyncio.gather(*map(close_stream, range(3)))
+        streams = asyncio.gather(*map(close_stream, range(3)))
+        await asyncio.sleep(1)
+        backups["running"] = dict(database.entries)
+        paid, late, _ = await streams
         await asyncio.sleep(60)
         backups["open"] = dict(database.entries)
         await fetch_answer(paid)
@@ -54,6 +58,28 @@ def check_bills(backup_step, loss_count=1):
 @pytest.mark.parametrize("loss_count", [1, 2])
 def test_open_bills_outlast_the_loss_of_a_journal(backup_step, loss_count):
     check_bills(backup_step, loss_count)
+
+
+@pytest.mark.parametrize("max_replayed_count", [0, 150])
+@pytest.mark.parametrize("delayed_step", ["adoption", "recovery"])
+def test_requests_that_ran_during_the_backup_keep_their_bills(
+    monkeypatch, max_replayed_count, delayed_step
+):
+    """K2180."""
+    owner, name = (
+        (RequestJournal, "read_claimed_work")
+        if delayed_step == "adoption"
+        else (archiver._Pass, "recover_journal")
+    )
+    run_step = getattr(owner, name)
+
+    async def run_late(*arguments):
+        await asyncio.sleep(4)
+        return await run_step(*arguments)
+
+    monkeypatch.setattr(owner, name, run_late)
+    monkeypatch.setattr(archiver, "MAX_REPLAYED_ENTRIES", max_replayed_count)
+    check_bills("running")
 
 
 @expect_failure("K2192: a recovery scans only the end of the log")

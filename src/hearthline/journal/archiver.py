@@ -26,7 +26,7 @@ from hearthline.archive.segments import Location, Segment, parse_expiry_s, plan_
 from hearthline.billing.bills import Payment
 from hearthline.billing.usage import LOST_STATUS
 from hearthline.journal.archive_position import ArchivePosition, JournalView, read_journal_view
-from hearthline.journal.bill_recovery import list_open_bills, plan_restoration
+from hearthline.journal.bill_recovery import list_open_bills, list_record_keys, plan_restoration
 from hearthline.journal.config import Retention
 from hearthline.journal.expiry import ExpiringKeys, encode_expiry, get_archived_key
 from hearthline.journal.metro_names import read_first_name
@@ -285,8 +285,10 @@ class _Pass:
                 dict(bills[start : start + PAGE_SIZE]),
                 self._position.stale_revision,
             )
-            update = await plan_restoration(self, page, stale_revision, time_s)
-            await self._save_position(*list_update_writes(update, f"{self._number}-{start}"))
+            await self._save_position(deletes=list_record_keys(page))
+            update, outcome_keys = await plan_restoration(self, page, stale_revision, time_s)
+            puts, deletes = list_update_writes(update, f"{self._number}-{start}")
+            await self._save_position(puts, [*deletes, *outcome_keys])
 
     @property
     def _number(self) -> int:

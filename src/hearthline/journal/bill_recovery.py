@@ -4,7 +4,7 @@ Each change of a bill is in a log entry, so the last entry that names a bill has
 """
 
 import math
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterable
 
 from msgspec.structs import replace
 
@@ -19,6 +19,7 @@ from hearthline.journal.queue import (
     Transactor,
     read_queued_requests,
 )
+from hearthline.store import keys
 
 MAX_SCANNED_ENTRIES = 256
 """Bounds the duration of a recovery. A busy metro writes these in about eight minutes."""
@@ -57,25 +58,42 @@ async def list_open_bills(
     return bills
 
 
+def list_record_keys(request_ids: Iterable[str]) -> list[bytes]:
+    """Return the keys by which a backup holds requests as unfinished, although they have bills.
+
+    Deleting them first keeps an adopter from replacing such a bill with that of a lost request.
+    """
+    prefixes = keys.RECORD, keys.WORK, keys.ABANDONED_OUTPUTS
+    return [prefix + each.encode() for each in request_ids for prefix in prefixes]
+
+
 async def plan_restoration(
     store: Transactor, bills: dict[str, Bill], stale_revision: int, time_s: float
-) -> BillUpdate:
-    """Return the update that writes `bills`, unless the journal has their requests or bills.
+) -> tuple[BillUpdate, list[bytes]]:
+    """Return the update that writes `bills`, and the keys of the outcomes that it discards.
 
-    A backup's bill up to `stale_revision` is replaced, unless it must still discard its outcome.
+    It replaces a backup's bill up to `stale_revision`, and that of a request which counted as lost.
+    The archive has the outcome of each.
     """
     due_s = math.ceil(time_s)
     page = QueuePage([], dict.fromkeys(bills, Delivery()), due_s)
+    requests = await read_queued_requests(store, page, 0.0)
     request_ids = [
         request_id
-        for request_id, each in (await read_queued_requests(store, page, 0.0)).items()
-        if not (each.is_unfinished or each.is_new or each.revision > stale_revision)
-        and bills[request_id].summary.total.status != LOST_STATUS
+        for request_id, each in requests.items()
+        if (each.revision <= stale_revision or (each.stored and _is_lost(each.stored.bill)))
+        and not _is_lost(bills[request_id])
     ]
-    return BillUpdate(
+    update = BillUpdate(
         bills={each: StoredBill(bills[each], timer_s=due_s) for each in request_ids},
         timers={due_s: request_ids} if request_ids else {},
     )
+    names = [each.encode() for each in request_ids if requests[each].is_new]
+    return update, [prefix + name for name in names for prefix in (keys.OUTCOME, keys.TEXT)]
+
+
+def _is_lost(bill: Bill) -> bool:
+    return bill.summary.total.status == LOST_STATUS
 
 
 def _shift_bill(bill: Bill, offset_s: float, time_s: float) -> Bill:

@@ -14,13 +14,15 @@ from collections.abc import Callable
 from hearthline.replica.group import REQUEST_TIMEOUT_S
 from hearthline.replica.replica import Replica
 from hearthline.replica.rules import count_majority
-from hearthline.store.etcd.maintenance import MemberStatus, fetch_status
+from hearthline.store.etcd.maintenance import fetch_status
 
 _POLL_INTERVAL_S = 0.1
 _TIMEOUT_FSYNC_COUNT = 3
 """The lengthened timeout. A vote takes one fsync, and each message can wait for a suspension."""
 _MAX_FSYNC_COUNT = 16
 """The time for about three elections."""
+_SILENT_FSYNC_COUNT = 2
+"""A follower of a live leader has none for up to about one fsync."""
 _RUN_S = 0.005
 
 
@@ -36,7 +38,6 @@ class ElectionClock:
         self._may_resume = may_resume
         self._get_time = asyncio.get_running_loop().time
         self._leaderless_since = math.inf
-        self._commit_index = 0
 
     @property
     def is_trying(self) -> bool:
@@ -52,26 +53,17 @@ class ElectionClock:
         """Follow one etcd process until cancelled."""
         while True:
             await asyncio.sleep(_POLL_INTERVAL_S)
-            if not ((status := self._replica.etcd_status) and self._record_status(status)):
+            if not (status := self._replica.etcd_status) or status.leader:
+                self._leaderless_since = math.inf
                 continue
+            self._leaderless_since = min(self._leaderless_since, self._get_time())
             fsync_s = self._get_slow_fsync_s()
-            # A leader sends no heartbeat during its own fsync, and needs answers just after it.
-            is_late = self._get_time() - self._leaderless_since > fsync_s + self._timeout_s
-            if fsync_s and is_late and not status.leader:
-                while self.is_trying and await self._is_still_electing():
+            # A leader sends no heartbeat during its own fsyncs, and needs answers just after them.
+            delay_s = _SILENT_FSYNC_COUNT * fsync_s + self._timeout_s
+            if fsync_s and self._get_time() - self._leaderless_since > delay_s:
+                while self.is_trying and await self._is_electing(status.raft_index):
                     await asyncio.sleep(_RUN_S)
                     await self._suspend_etcd(_TIMEOUT_FSYNC_COUNT * fsync_s / self._tick_count)
-
-    def _record_status(self, status: MemberStatus) -> bool:
-        """Return whether an election is in progress. It ends with the new leader's first commit.
-
-        Before that, the leader would resign while its follower is still suspended.
-        """
-        if status.raft_index > self._commit_index:
-            self._commit_index, self._leaderless_since = status.raft_index, math.inf
-        if not status.leader and status.raft_index == self._commit_index:
-            self._leaderless_since = min(self._leaderless_since, self._get_time())
-        return self._leaderless_since < math.inf
 
     def _list_fsync_times_s(self) -> list[float]:
         exchange = self._replica.exchange
@@ -89,9 +81,10 @@ class ElectionClock:
         is_too_slow = 2 <= majority <= len(times_s) and times_s[majority - 2] > self._timeout_s
         return times_s[majority - 1] if is_too_slow else 0.0
 
-    async def _is_still_electing(self) -> bool:
+    async def _is_electing(self, commit_index: int) -> bool:
+        """An election ends with a commit: its winner would resign beside a suspended follower."""
         status = await fetch_status(self._replica.group.get_endpoint(self._replica.config.name))
-        return bool(status and self._record_status(status))
+        return bool(status and not (status.leader and status.raft_index > commit_index))
 
     async def _suspend_etcd(self, duration_s: float) -> None:
         if not self._may_resume():
