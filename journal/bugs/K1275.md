@@ -18,4 +18,6 @@
 
 **Why it remains:** A router sees only the acknowledgements of the load balancer. A shorter timeout would cut the streams of clients that recover.
 
+**Failed attempts:** With `tune.sndbuf.client 16384` and `tune.rcvbuf.server 8192`, HAProxy accepted 81 KB for a client that read nothing, instead of 3.4 MB. That is still about 400 tokens, and it would limit each download to 32 KB in a round trip. It was not kept.
+
 **Test:** `tests/operations/test_generated_balancer.py::test_frontend_closes_a_silent_client_and_identifies_itself`, and `test_router_cannot_write_far_ahead_of_a_silent_client` for the open part

@@ -16,6 +16,6 @@
 
 **Why it remains:** A bill can stay open for a day, which is 40,000 entries. Archived outcomes give 503 until the recovery ends, so it cannot read them all. A scan in the background would have to keep the deliveries that arrive meanwhile.
 
-**Failed attempts:** None for the rest.
+**Failed attempts:** None for the rest. On generated entries of 600 requests, the scan of 256 took 0.25 s of CPU time. A day's would take 41 s, read 1.7 GB, and hold the IDs of 26 million requests.
 
 **Test:** `tests/simulator/test_recovered_bills.py`

@@ -23,4 +23,4 @@ Beside a tenant that filled the journal, one stream got 503.
 
 **Cost:** With many small tenants, 10% of the quota instead of 20% remains for accepted requests' outcomes.
 
-**Failed attempts:** Judged by the latest status alone, `full-journal` still had one 503 in one of three runs. No fix of the floods was tried.
+**Failed attempts:** Judged by the latest status alone, `full-journal` still had one 503 in one of three runs. A lower limit on accepted connections helped one flood and worsened another ([K1905](K1905.md)).
