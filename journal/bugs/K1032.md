@@ -8,11 +8,10 @@
 
 **Cause:** Each line is a new request, and the metro that runs it has only the key's proof ([K622](K622.md)). The registry did not record whether a rotation or a revocation had ended a key.
 
-**Fix:** A rotation records the old key's successor. For 24 hours, every metro accepts the old key's proof for a batch's lines, if the successor is valid, and applies the successor's spend limit. An expired key gets the same time.
+**Fix:** A rotation records the old key's successor. For 24 hours, every metro accepts the old key's proof for a batch's lines, if the successor is valid, and bills the successor. An expired key gets the same time.
 `key revoke` stops the lines at once, also after a rotation. So does a rotation that does not keep the key's project and limit, or that a router of 0.9.0 applies.
 
 **Cost:** A rotation alone no longer stops the batches of a leaked key, nor flex work that a stolen router calls a batch's. The procedure after a theft now includes `key revoke`.
-The old proof still reads nothing, so a line that refers to a response in another metro gets 401 after a rotation.
 
 | Other option | Why not |
 |---|---|

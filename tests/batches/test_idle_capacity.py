@@ -5,6 +5,8 @@ import random
 
 import pytest
 
+from hearthline.router.admission.flex import FlexBacklog
+from hearthline.router.batches import window
 from hearthline.testbed.fake_engine.config import MODEL
 from tests.support.batches import build_line, encode_lines
 from tests.support.sweep.batches import (
@@ -63,6 +65,27 @@ def test_line_with_an_idle_gpu_starts_whatever_else_is_queued(monkeypatch, seed)
         await asyncio.sleep(15)
         counts = (await fleet.call_until_success(ENTRY_ROUTER, "GET", path))["request_counts"]
         assert (counts["completed"], counts["failed"]) == (5, 0)
+
+    fleet.run(run_steps)
+
+
+def test_lines_for_a_rare_gpu_leave_memory_and_admission_to_other_lines(monkeypatch):
+    """K2365."""
+    monkeypatch.setattr(window, "MAX_HELD_BYTES", 1 << 20)
+    monkeypatch.setattr(
+        FlexBacklog, "estimate_wait_s", lambda self, *_: 1000 * (self.waiting_count > 8)
+    )
+    fleet = create_uneven_fleet(monkeypatch, router_count=1)
+    messages = [{"role": "user", "content": LONG_TEXT}]
+
+    async def run_steps():
+        lines = [build_line(index, 3000, messages=messages) for index in range(100)]
+        await create_batch(fleet, METRO_ROUTERS[0], lines)
+        await asyncio.sleep(10)
+        batch_id = await create_batch(fleet, METRO_ROUTERS[0], map(build_line, range(100)))
+        await asyncio.sleep(15)
+        batch = await fleet.call_until_success(ENTRY_ROUTER, "GET", f"batches/{batch_id}")
+        assert batch["request_counts"]["completed"] == 100
 
     fleet.run(run_steps)
 

@@ -11,7 +11,10 @@ from hearthline.registry.changes import AddKey, ReplaceKey, RevokeKey
 from hearthline.registry.key_proofs import derive_public_key
 from hearthline.registry.state import KEY_ID_LENGTH
 from hearthline.testbed.fake_engine.config import MODEL
+from hearthline.testbed.simulator.usage import list_written_usage
+from tests.support.batches import encode_lines
 from tests.support.simulation.restores import commit_change
+from tests.support.simulator import METRO
 from tests.support.sweep.batches import (
     ROUTER,
     build_creation,
@@ -111,3 +114,27 @@ def test_rotated_key_starts_no_line_after_a_completion_window(monkeypatch):
             tenants.authenticate_hash(OLD_HASH, is_batch_line=True)
 
     fleet.run(run_steps)
+
+
+def test_lines_after_a_rotation_are_billed_to_the_new_key_and_read_other_metros():
+    """K2362 and K2363."""
+    fleet, body = Fleet(), {"model": MODEL, "input": "a", "max_output_tokens": 4}
+
+    async def run_steps():
+        call = fleet.call_until_success
+        line = {"method": "POST", "url": "/v1/responses"}
+        parent_id = (await call(ROUTER, "POST", "responses", body))["id"]
+        line["body"] = body | {"previous_response_id": parent_id}
+        content = encode_lines(line | {"custom_id": str(index)} for index in range(LINE_COUNT))
+        file = await upload_file(call, content, ENTRY_ROUTER)
+        creation = build_creation(file["id"]) | {"endpoint": line["url"]}
+        batch = await call(ENTRY_ROUTER, "POST", "batches", creation)
+        await commit_change(fleet.cluster, ENTRY_ROUTER, build_key("new", revokes_others=True))
+        await asyncio.sleep(2)
+        batch = await wait_for_end(fleet, batch["id"], tenant="new")
+        assert batch["request_counts"]["completed"] == LINE_COUNT
+        await asyncio.sleep(7)
+
+    fleet.run(run_steps)
+    key_ids = [each.key_id for each in list_written_usage(fleet.cluster, METRO)]
+    assert key_ids.count(hash_secret("new")[:KEY_ID_LENGTH]) > LINE_COUNT / 2

@@ -178,6 +178,33 @@ def test_answers_that_do_not_fit_the_document_are_appended(monkeypatch):
     client.run(run_steps)
 
 
+@pytest.mark.parametrize("deleted", ["item", "response", "conversation", "by release 0.9.0"])
+def test_overflow_is_erased_after_a_write_of_release_0_9_0(monkeypatch, deleted):
+    """K2361."""
+    monkeypatch.setattr(document, "MAX_APPENDED_BYTES", 100)
+    monkeypatch.setattr(turn_linker, "START_DELAY_S", 15 if "0.9.0" in deleted else 1000)
+    client = Client(journal=SHORT_RETENTION)
+    database = client.cluster.object_service.database
+
+    async def run_steps():
+        (path,) = (each for each in database.objects if each.startswith("conversations/"))
+        paths = {"response": f"responses/{(await client.create_turn()).body['id']}"}
+        items = await client.fleet.call(ENTRY_ROUTER, "GET", f"{client.path}/items")
+        paths |= {
+            "item": f"{client.path}/items/{items.body['last_id']}",
+            "conversation": client.path,
+        }
+        fields = decode_object(path, database.objects[path].data, dict) | {"overflow_ids": []}
+        database.write_object(path, encode_object(fields), database.objects[path].version)
+        if deleted in paths:
+            assert await client.call("DELETE", paths[deleted]) == 200
+        else:
+            database.delete_object(path)
+        await client.fleet.wait_for_erasure(SECRET)
+
+    client.run(run_steps)
+
+
 def test_delete_erases_a_prewarm_and_leaves_nothing_that_keeps_the_metro():
     client = Client()
 

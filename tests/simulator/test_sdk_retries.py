@@ -6,7 +6,9 @@ import random
 import pytest
 
 from hearthline.router.lookup.reader import RequestReader
+from hearthline.testbed.simulator.scheduler import ProcessState
 from tests.support.conversation_client import TURN, Client
+from tests.support.expected_failures import expect_failure
 from tests.support.sweep.conversations import SECRET, build_items, build_turn
 from tests.support.sweep.fleet import ENTRY_ROUTER, METRO_ROUTERS
 
@@ -78,7 +80,7 @@ def test_retries_share_the_turns_of_a_dead_router(delay_s):
     client.run(run_steps)
 
 
-@pytest.mark.parametrize("between", ["turn", "addition", "pause"])
+@pytest.mark.parametrize("between", ["turn", "addition", "read", "pause"])
 def test_turn_whose_client_gave_up_is_not_given_to_a_later_call(between):
     client = Client()
 
@@ -89,10 +91,43 @@ def test_turn_whose_client_gave_up_is_not_given_to_a_later_call(between):
         await asyncio.sleep(80 if between == "pause" else 15)
         if between == "turn":
             await client.create_turn("other")
+        elif between == "read":
+            assert await client.list_texts() == TURN
         elif between == "addition":
             await client.fleet.call(ENTRY_ROUTER, "POST", f"{client.path}/items", build_items("a"))
         await start_turn(client, ENTRY_ROUTER, headers=RETRY_HEADERS)
         assert (await client.list_texts()).count(SECRET) == 2
+
+    client.run(run_steps)
+
+
+@expect_failure("K2364: the other item may as well be from the client that gave up")
+def test_retry_gets_its_turn_after_another_call_has_added_an_item():
+    client = Client()
+
+    async def run_steps():
+        start_turn(client, METRO_ROUTERS[0])
+        await asyncio.sleep(1)
+        client.cluster.routers[METRO_ROUTERS[0]].kill()
+        await asyncio.sleep(15)
+        await client.fleet.call(ENTRY_ROUTER, "POST", f"{client.path}/items", build_items("a"))
+        await start_turn(client, ENTRY_ROUTER, headers=RETRY_HEADERS)
+        assert (await client.list_texts()).count(SECRET) == 1
+
+    client.run(run_steps)
+
+
+def test_error_does_not_disclose_a_turn_that_a_retry_can_claim():
+    """K2360."""
+    client = Client()
+
+    async def run_steps():
+        turn = start_turn(client, ENTRY_ROUTER)
+        await asyncio.sleep(1)
+        client.cluster.object_service.state = ProcessState.DEAD
+        reply = await turn
+        assert reply.status == 503
+        assert b"req_" not in reply.content and "x-request-id" not in reply.headers
 
     client.run(run_steps)
 

@@ -23,7 +23,7 @@ ROUTER, OTHER_ROUTER = METRO_ROUTERS
 _FORM_HEADERS = {"Content-Type": "multipart/form-data; boundary=boundary"}
 
 
-def create_uneven_fleet(monkeypatch):
+def create_uneven_fleet(monkeypatch, router_count=2):
     """One of its four homes has a context of 32,768 tokens, and the others have 2,048."""
     build_node_config = cluster_module.build_node_config
 
@@ -33,7 +33,9 @@ def create_uneven_fleet(monkeypatch):
         return replace(config, engines=(replace(config.engines[0], context_tokens=context_tokens),))
 
     monkeypatch.setattr(cluster_module, "build_node_config", build_config_with_context)
-    return Fleet(metros=(Metro("entry", nodes=0, routers=1), Metro(METRO, nodes=4, routers=2)))
+    return Fleet(
+        metros=(Metro("entry", nodes=0, routers=1), Metro(METRO, nodes=4, routers=router_count))
+    )
 
 
 def add_absent_model(fleet):

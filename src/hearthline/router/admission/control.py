@@ -245,7 +245,9 @@ class AdmissionControl:
         if not (backlog := allocations.flex_backlogs.get((demand.tenant, demand.model))):
             return None
         metro_count = self._counters.flex_shares_by_model[demand.model].get_count(demand.tenant)
-        wait_s = backlog.estimate_wait_s(pool, metro_count, deadline_s, now)
+        wait_s = 0.0
+        if not backlog.leaves_gpus_for(demand.prompt, pool):
+            wait_s = backlog.estimate_wait_s(pool, metro_count, deadline_s, now)
         reservable_bytes = self._counters.compute_reservable_bytes(demand.tenant)
         wait_s = max(wait_s, backlog.estimate_space_wait_s(reservable_bytes))
         return failures.describe_flex_wait(wait_s, deadline_s) if wait_s > deadline_s else None

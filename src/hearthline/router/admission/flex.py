@@ -58,6 +58,12 @@ class FlexBacklog:
         counts = self.waiting_counts.items()
         return sum(count for each, count in counts if each.fits_every_gpu(pool))
 
+    def leaves_gpus_for(self, prompt: Prompt, pool: Pool) -> bool:
+        """Return whether the queue is for rare GPUs, and `prompt` needs none of them."""
+        count = self.count_unrestricted(pool)
+        is_restricted = count < min(self.waiting_count, pool.reference.slot_count)
+        return is_restricted and get_requirements(prompt).fits_every_gpu(pool)
+
     def estimate_wait_s(
         self, pool: Pool, metro_count: float, deadline_s: float, now: float
     ) -> float:

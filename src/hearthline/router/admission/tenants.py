@@ -98,7 +98,11 @@ class Tenants:
         ):
             raise RequestError(failures.INVALID_API_KEY)
 
-    def resolve_batch_key(self, key_hash: str) -> str:
+    def get_billed_hash(self, key: KeyProof, batch_id: str) -> str:
+        """Return the hash of the key that a request is charged and billed to."""
+        return self._resolve_batch_key(key.key_hash) if batch_id else key.key_hash
+
+    def _resolve_batch_key(self, key_hash: str) -> str:
         """Return the hash of the key whose validity and limits apply to a batch of `key_hash`."""
         registry, min_time = self._registry, self._get_wall_time() - _BATCH_GRACE_S
         while (key := registry.current.revoked_keys.get(key_hash)) and key.successor_hash:
@@ -117,7 +121,7 @@ class Tenants:
         """Return None for an unknown key. Raises `RequestError` for any other invalid one."""
         registry, grace_s = self._registry.current, 0.0
         if is_batch_line:
-            key_hash, grace_s = self.resolve_batch_key(key_hash), _BATCH_GRACE_S
+            key_hash, grace_s = self._resolve_batch_key(key_hash), _BATCH_GRACE_S
         key = registry.api_keys.get(key_hash)
         if key_hash in (self._registry.pending_revocations if key else registry.revoked_keys):
             raise RequestError(failures.INVALID_API_KEY)

@@ -13,7 +13,7 @@ from hearthline.registry.key_proofs import KeyProof
 from hearthline.router import failures
 from hearthline.router.api import inputs
 from hearthline.router.api.connection import Request
-from hearthline.router.api.errors import INTERNAL_ERROR, attribute_failure
+from hearthline.router.api.errors import INTERNAL_ERROR, attribute_failure, is_transient
 from hearthline.router.api.event_stream import EventStream, Renderer, TokenOffsets
 from hearthline.router.api.handlers import (
     REQUEST_ID_PATTERN,
@@ -287,9 +287,7 @@ class Endpoints(abc.ABC):
             request.call.outcome = request.ending = outcome = await handle.wait_for_outcome()
         except RequestError as error:
             request.ending = error.failure
-            # The request goes on. Without an idempotency key, a retry would run it twice.
-            failure = attribute_failure(error.failure, info.request_id, None)
-            return create_error_response(failure, may_retry=bool(info.idempotency_hash))
+            return create_interruption_response(error.failure, info)
         return await self._create_outcome_response(outcome)
 
     async def _serve_stream(
@@ -415,6 +413,17 @@ def _build_resume_call(
     headers = request.call.head.headers
     replayed = {name: headers[name] for name in _REPLAY_HEADERS if name in headers}
     return ResumeCall(path, replayed, starting_after, cursor.attempt, cursor.is_fresh)
+
+
+def create_interruption_response(failure: Failure, info: RequestInfo) -> Response:
+    """Return the error of a call whose request goes on. Without a key, a retry would run it twice.
+
+    An SDK's retry can claim a conversation's turn without a key, so its ID stays undisclosed.
+    """
+    is_claimable = info.is_turn and not info.idempotency_hash and is_transient(failure)
+    if not is_claimable:
+        failure = attribute_failure(failure, info.request_id, None)
+    return create_error_response(failure, may_retry=bool(info.idempotency_hash))
 
 
 def get_failure_status(code: str) -> str:

@@ -74,7 +74,9 @@ class LaneFeeder:
         del self._indexes[lane.key]
 
     async def _run_line(self, index: int, slot: Slot) -> None:
-        tenant, memory = self._source.tenant, self._memory
+        # Lines that wait for rare GPUs must not use up the share of the tenant's others.
+        tenant = self._source.tenant + ("/restricted" if slot.lane.key.requirements else "")
+        memory = self._memory
         held_bytes = MIN_LINE_BYTES + self._owner.estimate_line_bytes(index)
         held_bytes = max(held_bytes, slot.lane.key.size_bytes)
         await memory.acquire_bytes(tenant, held_bytes, is_first=slot.is_first)

@@ -56,7 +56,7 @@ _logger = logging.getLogger(__name__)
 
 
 class InvalidKeyError(Exception):
-    """The batch's API key was revoked, so no further line can start. See `resolve_batch_key`."""
+    """The batch's API key was revoked, so no further line can start. A rotated key's can."""
 
     def __init__(self, key_hash: str) -> None:
         super().__init__(

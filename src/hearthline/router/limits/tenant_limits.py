@@ -183,9 +183,8 @@ class TenantLimits:
         return not submission.batch_id and waited_s + _LEASE_POLL_INTERVAL_S < deadline_s / 2
 
     def _build_charge(self, submission: Submission) -> Charge:
-        dependencies, key_hash = self._dependencies, submission.key.key_hash
-        if submission.batch_id:
-            key_hash = dependencies.tenants.resolve_batch_key(key_hash)
+        dependencies = self._dependencies
+        key_hash = dependencies.tenants.get_billed_hash(submission.key, submission.batch_id)
         prompt, catalogue = submission.prompt, dependencies.catalogue
         return Charge(
             submission.tenant,

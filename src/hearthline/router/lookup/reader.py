@@ -31,6 +31,8 @@ _CONTINUATIONS = (
     Operation.ABANDON,
     Operation.RELEASE,
 )
+_HISTORY_READS = (Operation.READ_OUTPUT, Operation.READ_CONVERSATION)
+"""A batch's line needs them, also after the rotation of its key."""
 _KEYLESS_STEPS = (TurnStep.READ, TurnStep.ERASE, TurnStep.SETTLE, TurnStep.LINK)
 """Each reaches only a turn whose conversation or response is in the caller's metro."""
 _RELEASE_TIMEOUT_S = 15.0
@@ -80,7 +82,11 @@ class RequestReader:
         )
         try:
             self._tenants.check_key_proof(
-                query.key, query.tenant, peer_metro, is_continuation=is_continuation
+                query.key,
+                query.tenant,
+                peer_metro,
+                is_continuation=is_continuation,
+                is_batch_line=query.operation in _HISTORY_READS and not query.turn_call,
             )
             if not (is_continuation or self._membership.is_registry_current):
                 raise RequestError(failures.JOURNAL_UNAVAILABLE)

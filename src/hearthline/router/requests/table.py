@@ -83,6 +83,7 @@ class RequestTable:
         permit.demand.reply_delay_s = submission.reply_delay_s
         permit.demand.history_ms = submission.history_ms
         created_at, secret = runtime.get_wall_time(), runtime.generate_secret(SECRET_BYTES)
+        key_hash = dependencies.tenants.get_billed_hash(submission.key, submission.batch_id)
         info = RequestInfo(
             format_request_id(self._metro, created_at, secret, tenant),
             tenant,
@@ -97,13 +98,13 @@ class RequestTable:
             body_hash=creation.body_hash if creation else b"",
             key_retention_s=creation.retention_s if creation else 0.0,
             created_journal_s=self._dependencies.journal.state.time_s,
-            key_id=submission.key.key_hash[:KEY_ID_LENGTH],
+            key_id=key_hash[:KEY_ID_LENGTH],
             is_flex=submission.is_flex,
             is_stored=submission.is_stored,
             is_streamed_background=submission.is_streamed_background,
             rates=submission.rates
             or dependencies.catalogue.get_rates(submission.model, submission.is_flex),
-            project_id=dependencies.tenants.get_project_id(submission.key.key_hash),
+            project_id=dependencies.tenants.get_project_id(key_hash),
             batch_id=submission.batch_id,
             reserved_tokens=submission.reserved_tokens,
             is_turn=submission.names_conversation and not submission.prompt.features.is_prewarm,

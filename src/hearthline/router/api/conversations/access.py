@@ -13,6 +13,7 @@ doubles a turn. See journal/conversations-api.md.
 
 import asyncio
 import contextlib
+import functools
 import weakref
 from collections.abc import Callable, Sequence
 from http import HTTPStatus
@@ -36,6 +37,7 @@ from hearthline.router.api.conversations.document import (
 )
 from hearthline.router.api.conversations.overflow import (
     append_overflow,
+    erase_orphan,
     erase_overflows,
     expand_stubs,
 )
@@ -120,6 +122,15 @@ class ConversationAccess:
         results = await map_concurrently(self._read_turn, response_ids)
         ended = await self._end_turns(dict(zip(response_ids, results, strict=True)))
         return await expand_stubs(self.store, ended or document)
+
+    async def read_for_client(self) -> Document:
+        """Act as `read_document`. No retry gets a turn that a client has seen in the result."""
+        document = await self.read_document()
+        unclaimed_ids = [each for each, call in document.open_calls.items() if not call.claim_id]
+        if seen_ids := [each for each in unclaimed_ids if each not in document.pending_ids]:
+            close_calls = functools.partial(functools.reduce, Document.close_call, seen_ids)
+            await self.store.update_document(close_calls)
+        return document
 
     async def read_for_addition(self) -> Document:
         """Act as `read_document`, but refuse a tenant whose conversations may not grow."""
@@ -246,7 +257,9 @@ class ConversationAccess:
 
     async def link_turns(self) -> bool:
         """Have each appended turn linked. Return whether any may have lacked its link."""
-        if (stored := await self.store.load_document()).has_links:
+        if (stored := await self.store.load_document()).parent:
+            await erase_orphan(self.store, *stored.parent)
+        if stored.has_links or stored.parent:
             return False
         response_ids = dict.fromkeys(each.response_id for each in stored.items if each.response_id)
 

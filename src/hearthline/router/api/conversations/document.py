@@ -110,7 +110,9 @@ class Document(msgspec.Struct, frozen=True):
     removed_indexes: dict[bytes, int] = {}
     """The index that each of the latest removed items would have, by the hash of its ID."""
     overflow_ids: tuple[str, ...] = ()
-    """The turns that may have a document of their own."""
+    """The turns that may have a document of their own. See `list_overflow_ids`."""
+    parent: tuple[str, str] | None = None
+    """For such a document, the IDs of its conversation and of its turn."""
     has_links: bool = False
     """Whether each appended turn's metro has its link. A write by release 0.9.0 resets it."""
     open_calls: dict[str, OpenCall] = {}
@@ -134,6 +136,11 @@ class Document(msgspec.Struct, frozen=True):
 
     def list_erasing_ids(self) -> tuple[str, ...]:
         return self.pending_ids if self.is_deleted else self.erasing_ids
+
+    def list_overflow_ids(self) -> tuple[str, ...]:
+        """A write by release 0.9.0 drops `overflow_ids`, and keeps the stubs."""
+        stub_ids = (item.response_id for item in self.items if not item.json)
+        return tuple(dict.fromkeys([*self.overflow_ids, *stub_ids]))
 
     def find_removed_index(self, item_id: str) -> int | None:
         return self.removed_indexes.get(_hash_id(item_id))
@@ -262,6 +269,8 @@ class Document(msgspec.Struct, frozen=True):
 
     def delete_turn(self, response_id: str) -> "Document":
         document = self._remove_items(lambda item: item.response_id == response_id)
+        if document is not self:
+            document = replace(document, overflow_ids=self.list_overflow_ids())
         return document._begin_erasure(response_id)
 
     def mark_deleted(self) -> "Document":
@@ -270,7 +279,9 @@ class Document(msgspec.Struct, frozen=True):
         added_ids = (item.response_id for item in self.items if item.response_id)
         response_ids = [*added_ids, *self.pending_ids, *self.unused_ids, *self.erasing_ids]
         unique_ids = tuple(dict.fromkeys(response_ids))
-        return Document(self.created_at, {}, (), unique_ids, True, overflow_ids=self.overflow_ids)
+        return Document(
+            self.created_at, {}, (), unique_ids, True, overflow_ids=self.list_overflow_ids()
+        )
 
     def finish_erasures(self, response_ids: Collection[str]) -> "Document":
         if not set(response_ids).intersection(self.list_erasing_ids()):

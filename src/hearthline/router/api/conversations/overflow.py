@@ -17,7 +17,7 @@ from hearthline.router.api.conversations.store import DocumentStore
 async def append_overflow(
     store: DocumentStore, response_id: str, items: Sequence[Item]
 ) -> Document:
-    overflow = Document(0, items=tuple(items), has_links=True)
+    overflow = Document(0, items=tuple(items), parent=(store.conversation_id, response_id))
     await store.open_overflow(response_id).create_unless_present(overflow)
     return await store.update_document(lambda each: each.append_stub(response_id))
 
@@ -46,7 +46,12 @@ async def expand_stubs(store: DocumentStore, document: Document) -> Document:
         items += overflow.items
     new_indexes.append(len(items))
     removed_indexes |= {key: new_indexes[i] for key, i in document.removed_indexes.items()}
-    return replace(document, items=tuple(items), removed_indexes=removed_indexes)
+    return replace(
+        document,
+        items=tuple(items),
+        removed_indexes=removed_indexes,
+        overflow_ids=document.list_overflow_ids(),
+    )
 
 
 async def erase_overflows(store: DocumentStore, document: Document) -> None:
@@ -54,3 +59,17 @@ async def erase_overflows(store: DocumentStore, document: Document) -> None:
     for response_id in document.overflow_ids:
         if document.get_turn_state(response_id) is TurnState.ERASING:
             await store.open_overflow(response_id).discard_document()
+
+
+async def erase_orphan(store: DocumentStore, conversation_id: str, response_id: str) -> None:
+    """Erase the overflow of `store` if a router of release 0.9.0 has deleted its turn."""
+    try:
+        state = (await store.open_document(conversation_id).load_document()).get_turn_state(
+            response_id
+        )
+    except RequestError as error:
+        if not failures.is_absence(error):
+            raise
+        state = TurnState.ERASED
+    if state not in (TurnState.PENDING, TurnState.APPENDED):
+        await store.discard_document()

@@ -100,9 +100,11 @@ class DocumentStore:
         """Open the document that has the turn's items. See `overflow.py`."""
         metro = parse_metro(self.conversation_id.replace("conv_", "req_", 1)) or ""
         alias = format_alias(metro, self._tenant, compute_digest(response_id.encode()).hex())
-        return DocumentStore(
-            self._service, self._runtime, self._tenant, alias, self._key, self._call, UpdateQueue()
-        )
+        return self.open_document(alias)
+
+    def open_document(self, document_id: str) -> "DocumentStore":
+        arguments = self._service, self._runtime, self._tenant, document_id, self._key, self._call
+        return DocumentStore(*arguments, UpdateQueue())
 
     async def load_document(self, *, allows_deleted: bool = False) -> Document:
         document, _ = self._snapshot = await self._read_object()

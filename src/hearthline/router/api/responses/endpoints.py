@@ -21,8 +21,7 @@ from hearthline.router.api.connection import Request
 from hearthline.router.api.conversations.access import TURN_CLAIMED, Conversations
 from hearthline.router.api.conversations.document import hash_call
 from hearthline.router.api.conversations.new_turn import NewTurn
-from hearthline.router.api.endpoints import Endpoints
-from hearthline.router.api.errors import attribute_failure
+from hearthline.router.api.endpoints import Endpoints, create_interruption_response
 from hearthline.router.api.handlers import (
     REQUEST_ID_PATTERN,
     Routes,
@@ -37,7 +36,7 @@ from hearthline.router.api.inputs import (
     parse_query,
 )
 from hearthline.router.api.parsing import ParsedRequest
-from hearthline.router.api.response import Response, create_error_response
+from hearthline.router.api.response import Response
 from hearthline.router.api.responses.conversations import Conversation
 from hearthline.router.api.responses.input_list import ListQuery, render_input_page
 from hearthline.router.api.responses.prompt_sizes import PromptSizes
@@ -291,9 +290,7 @@ class ResponsesEndpoints(Endpoints):
         except RequestError as error:
             if error.failure == TURN_CLAIMED:
                 raise
-            # Without an idempotency key, a retry would run the turn twice.
-            failure = attribute_failure(error.failure, info.request_id, None)
-            return create_error_response(failure, may_retry=bool(info.idempotency_hash))
+            return create_interruption_response(error.failure, info)
         return response
 
     async def _prepare_completion(
