@@ -2,7 +2,7 @@
 
 **Rank:** 1
 
-**Issue:** If the leader is lost while a majority's fsyncs take over 0.3 s, the journal stops for about 12 times an fsync's duration, or 30 times if only one remaining replica is slow and it lags
+**Issue:** If the leader is lost while a majority's fsyncs take over 0.3 s, the journal stops for 4 to 20 s with fsyncs of 0.35 to 0.6 s. With fsyncs of 1 s, it accepts no request until the disks recover or the replica returns
 
 **Workaround:** Raise `election_timeout_ms`
 
@@ -31,6 +31,9 @@ etcd serves no metrics before its first election. Until then, the supervisors us
 | The same after [K2181](K2181.md), in one run | 6.0 s | 7.0 s | 12.6 s |
 
 An election and a commit take at least four consecutive fsyncs.
+
+An independent model-run test killed the leader under load, beside one lagging follower with fsyncs of 0.6 s. The first request was accepted after 45 s before these changes, and after 31 s midway through them.
+It now takes 8, 11 and 20 s in three runs. With fsyncs of 1 s, four runs accepted no request within 70 s, even with a leader: each commit needs the slow disk, and a call's timeout is 1 s.
 
 **Test:** `tests/journal/replicas/test_slow_disk.py`, which also has the open part, `tests/journal/replicas/test_slow_start.py` and `tests/journal/test_election_timeout.py`.
 The testbed's delayed fsync used to restart at each signal. It now ends only with SIGKILL, like a real one.
