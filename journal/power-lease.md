@@ -136,7 +136,8 @@ If your own engine is suspended or may have work, an exiting watchdog starts a g
 | The guard ends | Your own engine |
 |---|---|
 | 120 s after the engine's last suspension or charged call | Runs |
-| When a watchdog starts, or the engine exits | Is that watchdog's |
+| When a watchdog starts that has the engine | Is that watchdog's |
+| When one starts that lacks it, and it is not suspended | Runs |
 | At SIGTERM, after the agent's clean exit | Runs |
 | At any other SIGTERM, or a kill | Is suspended if it may have work, until a watchdog runs |
 

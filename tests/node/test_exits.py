@@ -60,6 +60,14 @@ EXITS = [
     ("external", "owner", "abandoned", "kill_watchdog stop_agent", "stopped"),
     ("external", "owner", "abandoned", "stop_agent kill_watchdog", "stopped"),
     ("external", "owner", "abandoned", "stop_agent stop_watchdog kill_guard", "stopped"),
+    (
+        "external",
+        "owner",
+        "abandoned",
+        "cut_power delete_pid stop_watchdog wait_for_guard",
+        "stopped",
+    ),
+    ("external", "owner", "abandoned", f"delete_pid stop_agent stop_watchdog {CUT}", "running"),
     ("external", "owner", "hidden", f"stop_agent stop_watchdog {CUT}", "running"),
     ("external", "owner", "none", "kill_agent kill_watchdog", "running"),
     ("external", "owner", "none", "stop_agent stop_watchdog", "running"),
@@ -201,6 +209,15 @@ class Home:
         wait_until(lambda: self.get_engine_state() != "stopped", timeout_s=30)
         wait_until(lambda: self.record.phase == Phase.RUNNING or has_exited(self.engine))
 
+    def delete_pid(self):
+        (self.directory / "engine.pid").unlink()
+
+    def remove_engine(self):
+        """Replace it in the file by one that does not run."""
+        table = tomllib.loads((path := self.directory / "node.toml").read_text())
+        table["engines"][0] |= {"url": "http://127.0.0.1:1", "pid_path": str(path.with_name("no"))}
+        path.write_text(tomli_w.dumps(table))
+
     def find_guard(self):
         return find_process(self.directory / GUARD_PID_FILE)
 
@@ -255,6 +272,31 @@ def test_guard_yields_to_the_next_watchdog(cluster, tmp_path):
         home.start_process(*home.command, "watchdog")
         wait_until(lambda: has_exited(guard))
         home.start_work("prefill")
+
+
+@pytest.mark.parametrize(
+    ("restarts_watchdog", "has_cut"), [(True, False), (True, True), (False, False)]
+)
+def test_engine_that_has_left_the_home_keeps_running(cluster, tmp_path, restarts_watchdog, has_cut):
+    with contextlib.ExitStack() as stack:
+        home = Home(cluster, tmp_path, stack, "external", is_managed=False)
+        home.start_work("abandoned")
+        home.stop_agent()
+        if has_cut:
+            home.cut_power()
+        if restarts_watchdog:
+            home.stop_watchdog()
+            home.wait_for_guard()
+        home.remove_engine()
+        home.start_process(*home.command, *["watchdog"] * restarts_watchdog)
+        if has_cut:
+            wait_until(lambda: find_process(tmp_path / WATCHDOG_PID_FILE))
+            deadline = read_lease_clock() + 1.5
+            wait_until(lambda: read_lease_clock() > deadline)
+            home.restore_power()
+        wait_until(lambda: not (home.record.timer_process_id or home.find_guard()), timeout_s=30)
+        home.wait_for_timer()
+        assert wait_until(home.get_engine_state) == "running"
 
 
 async def test_guard_exits_once_the_engine_has_run_for_the_hidden_work_timeout(

@@ -3,7 +3,7 @@
 A managed engine dies with the watchdog. An owner's engine may be suspended, or may have work that a
 cut must stop. The watchdog then starts a guard: this module, as a detached process. The guard
 enforces the lease without passing it on, and exits once that work must have ended or another
-watchdog runs. If the watchdog or the guard is killed, the stop timer stays armed.
+watchdog has the engine. If the watchdog or the guard is killed, the stop timer stays armed.
 """
 
 import asyncio
@@ -13,13 +13,15 @@ import signal
 import subprocess
 import sys
 import time
+from collections.abc import AsyncIterator, Callable
 from pathlib import Path
 
 import msgspec
 import psutil
+from msgspec.structs import replace
 
-from hearthline.node.config import NodeConfig
-from hearthline.node.engine_record import AgentPhase, EngineRecord, Phase
+from hearthline.node.config import EngineConfig, NodeConfig
+from hearthline.node.engine_record import EXITED_DIGEST, AgentPhase, EngineRecord, Phase
 from hearthline.node.panels.kinds import create_panel
 from hearthline.node.state_files import (
     AGENT_PID_FILE,
@@ -34,11 +36,17 @@ from hearthline.node.watchdog.enforcer import Enforcer
 from hearthline.node.watchdog.listeners import is_alive
 from hearthline.node.watchdog.managed_engine import create_engine
 from hearthline.node.watchdog.orphaned_calls import release_orphaned_calls
-from hearthline.node.watchdog.processes import continue_engine
+from hearthline.node.watchdog.processes import (
+    ExternalEngine,
+    continue_engine,
+    find_recorded_process,
+)
 from hearthline.process import STOP_SIGNALS, run_until_signal
 from hearthline.runtime import Runtime, read_lease_clock
 
 _POLL_INTERVAL_S = 0.05
+_TAKEOVER_TIME_S = 0.5
+"""A new watchdog writes the records of its engines within this time after taking its lock."""
 _logger = logging.getLogger(__name__)
 
 
@@ -73,33 +81,71 @@ def start_guard(config: NodeConfig) -> None:
 
 
 async def serve_guard(config: NodeConfig) -> None:
-    """Enforce the lease until the owner's engines are released, or a watchdog takes over.
+    """Enforce the lease until each owner's engine is released, or a watchdog has taken it over.
 
-    A cancel releases them only after the agent's clean exit, which has closed every call.
+    A cancel releases an engine only after the agent's clean exit, which has closed every call.
     """
-    directory, records = config.state_directory, _map_owner_records(config)
+    directory = config.state_directory
+    records = {engine.url: map_engine_record(directory, engine) for engine in config.engines}
+
+    def list_unwatched() -> tuple[bool, tuple[EngineConfig, ...]]:
+        """Return whether a watchdog runs, and the owner's engines that none has."""
+        has_watchdog = is_locked(directory / WATCHDOG_PID_FILE)
+        return has_watchdog, tuple(
+            engine
+            for engine in config.engines
+            if not engine.is_managed
+            and (not has_watchdog or records[engine.url].config_digest == EXITED_DIGEST)
+        )
+
     with lock_pid_file(directory / GUARD_PID_FILE):
-        should_release = False
         try:
             signal.pthread_sigmask(signal.SIG_UNBLOCK, STOP_SIGNALS)
-            if not is_locked(directory / WATCHDOG_PID_FILE):
-                should_release = await _enforce_lease(config)
+            engines = await _guard_engines(config, list_unwatched)
         except asyncio.CancelledError:
-            should_release = all(record.agent_phase == AgentPhase.EXITED for record in records)
-            raise
-        finally:
-            if should_release and not is_locked(directory / WATCHDOG_PID_FILE):
-                for record in records:
+            for record in (records[engine.url] for engine in list_unwatched()[1]):
+                if record.agent_phase == AgentPhase.EXITED:
                     _release_engine(record)
+            raise
+        for engine in engines:
+            _release_engine(records[engine.url])
 
 
-async def _enforce_lease(config: NodeConfig) -> bool:
-    """Return True once no engine needs the guard, and False once a watchdog runs.
+async def _guard_engines(
+    config: NodeConfig, list_unwatched: Callable[[], tuple[bool, tuple[EngineConfig, ...]]]
+) -> tuple[EngineConfig, ...]:
+    """Return the engines to release, once that is due.
 
-    An engine needs it for `HIDDEN_WORK_TIMEOUT_S` after its last suspension or charged call.
+    One that a new watchdog lacks has left the home, so it waits only for the end of a suspension.
     """
+    while True:
+        if list_unwatched()[0]:
+            await asyncio.sleep(_TAKEOVER_TIME_S)
+        has_watchdog, engines = state = list_unwatched()
+        guarded = replace(config, engines=engines) if has_watchdog else config
+        if has_watchdog and all(r.phase == Phase.RUNNING for r in _map_owner_records(guarded)):
+            return engines
+        async with _enforce_lease(guarded) as records:
+            needed_at = read_lease_clock()
+            while list_unwatched() == state:
+                await asyncio.sleep(_POLL_INTERVAL_S)
+                live_records = list(filter(find_recorded_process, records))
+                is_suspended = any(record.phase != Phase.RUNNING for record in live_records)
+                if is_suspended or any(record.charged_count for record in live_records):
+                    needed_at = read_lease_clock()
+                is_due = read_lease_clock() > needed_at + HIDDEN_WORK_TIMEOUT_S
+                if is_due or not live_records or (has_watchdog and not is_suspended):
+                    return tuple(each for each in engines if each in list_unwatched()[1])
+
+
+@contextlib.asynccontextmanager
+async def _enforce_lease(config: NodeConfig) -> AsyncIterator[list[EngineRecord]]:
+    """Yield the records of the owner's engines. The stop timers stay armed afterwards."""
     runtime, directory = Runtime(read_lease_clock), config.state_directory
     engines = [create_engine(config, engine, runtime) for engine in config.engines]
+    owner_engines = [engine for engine in engines if isinstance(engine, ExternalEngine)]
+    for engine in owner_engines:
+        engine.adopt_recorded_process()
     enforcer = Enforcer(
         config,
         runtime,
@@ -109,23 +155,14 @@ async def _enforce_lease(config: NodeConfig) -> bool:
         is_paused=lambda: True,
     )
     async with asyncio.TaskGroup() as group:
-        tasks = [
-            group.create_task(coroutine)
-            for coroutine in (
-                enforcer.run(lambda *answer: None),
-                *(release_orphaned_calls(e, directory / AGENT_PID_FILE, runtime) for e in engines),
-            )
-        ]
-        needed_at, is_needed = runtime.get_time(), True
-        while is_needed and not is_locked(directory / WATCHDOG_PID_FILE):
-            await asyncio.sleep(_POLL_INTERVAL_S)
-            records = [engine.record for engine in engines if engine.process]
-            if any(record.charged_count or record.phase != Phase.RUNNING for record in records):
-                needed_at = runtime.get_time()
-            is_needed = bool(records) and runtime.get_time() < needed_at + HIDDEN_WORK_TIMEOUT_S
+        coroutines = (
+            enforcer.run(lambda *answer: None),
+            *(release_orphaned_calls(e, directory / AGENT_PID_FILE, runtime) for e in engines),
+        )
+        tasks = list(map(group.create_task, coroutines))
+        yield [engine.record for engine in owner_engines]
         for task in tasks:
             task.cancel()
-    return not is_needed
 
 
 def _map_owner_records(config: NodeConfig) -> list[EngineRecord]:

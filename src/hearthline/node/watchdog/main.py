@@ -64,7 +64,11 @@ async def serve_watchdog(load_config: Callable[[], NodeConfig]) -> None:
     config: NodeConfig | None = load_config()
     while config:
         check_engines(config)
-        config = await _watch_home(config, load_config)
+        try:
+            next_config = await _watch_home(config, load_config)
+        finally:
+            start_guard(config)  # The next configuration may lack an engine of this one.
+        config = next_config
 
 
 async def serve_watchdog_until_stopped(load_config: Callable[[], NodeConfig]) -> None:
@@ -82,10 +86,7 @@ async def serve_watchdog_until_stopped(load_config: Callable[[], NodeConfig]) ->
 
     async def serve_with_logs() -> None:
         async with record_logs(config.state_directory, "watchdog"):
-            try:
-                await serve_watchdog(reload_config)
-            finally:
-                start_guard(config)
+            await serve_watchdog(reload_config)
 
     serving = asyncio.create_task(serve_with_logs())
     try:

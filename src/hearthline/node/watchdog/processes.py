@@ -158,6 +158,18 @@ class ExternalEngine(EngineProcess):
         self._resolve_task = None if self._addresses else runtime.spawn_task(self._resolve_host())
         self._stale_id = self._read_process_id()
 
+    def adopt_recorded_process(self) -> None:
+        """Take over the process that the last watchdog had, without identifying it again.
+
+        That could fail now, as after the deletion of `pid_path`.
+        """
+        if not self.record.process_error and (process := find_recorded_process(self.record)):
+            with contextlib.suppress(OSError, psutil.Error):
+                super()._inspect_process(process)
+                self.process, self._found_at = process, self._runtime.get_time()
+                if self._resolve_task:  # Its end would have the process identified again.
+                    self._resolve_task.cancel()
+
     def close(self, *, is_record_current: bool) -> None:
         if self._resolve_task:
             self._resolve_task.cancel()
@@ -207,11 +219,19 @@ class ExternalEngine(EngineProcess):
         return None
 
 
+def find_recorded_process(record: EngineRecord) -> psutil.Process | None:
+    """Return the process of `record`, unless it has exited."""
+    with contextlib.suppress(OSError, psutil.Error):
+        process = psutil.Process(record.process_id)
+        if _read_start_ticks(process.pid) == record.process_start_ticks and is_alive(process):
+            return process
+    return None
+
+
 def continue_engine(record: EngineRecord) -> None:
     """Send SIGCONT to the process of `record` and its descendants, unless it has exited."""
     with contextlib.suppress(OSError, psutil.Error):
-        process = psutil.Process(record.process_id)
-        if _read_start_ticks(process.pid) == record.process_start_ticks:
+        if process := find_recorded_process(record):
             _signal_targets(_list_targets(process), signal.SIGCONT)
             if process.status() != psutil.STATUS_STOPPED:
                 record.phase = Phase.RUNNING
