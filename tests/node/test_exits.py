@@ -182,7 +182,7 @@ class Home:
         if self.has_call:
             wait_until(lambda: self.record.agent_phase)
             self.agent.terminate()
-        assert self.agent.wait(60) == 0
+        assert self.agent.wait(60) == 0 and self.record.has_agent_exited
 
     def stop_watchdog(self):
         self.watchdog.terminate()

@@ -101,6 +101,8 @@ class EngineRecord(ctypes.Structure):
     requested_until: float
     failing_since: float
     """Agent: since when request after request has failed without any output, or 0."""
+    has_agent_exited: int
+    """Agent: whether it has exited cleanly. A watchdog of 0.9.0 then releases the engine."""
     loaded_at: float
     """Agent: when an inspection last showed that the engine loads no model by itself."""
     agent_phase: int
@@ -150,7 +152,7 @@ class EngineRecord(ctypes.Structure):
         ("requested_count", ctypes.c_int64),
         ("requested_until", ctypes.c_double),
         ("failing_since", ctypes.c_double),
-        ("unused", ctypes.c_int64),
+        ("has_agent_exited", ctypes.c_int64),
         ("loaded_at", ctypes.c_double),
         ("agent_phase", ctypes.c_int64),
         ("is_ollama", ctypes.c_int64),

@@ -50,7 +50,7 @@ async def serve_node(config: NodeConfig) -> None:
     with lock_pid_file(config.state_directory / AGENT_PID_FILE):
         records = [map_engine_record(config.state_directory, engine) for engine in config.engines]
         for record in records:
-            record.agent_phase = AgentPhase.RUNNING
+            record.has_agent_exited, record.agent_phase = False, AgentPhase.RUNNING
         runtime = Runtime()
         launcher = WatchdogLauncher(config, runtime) if config.watchdog == "spawn" else None
         if launcher:
@@ -63,7 +63,7 @@ async def serve_node(config: NodeConfig) -> None:
                     _logger.info("restarting the agent to announce an engine's limits")
         finally:
             for record in records:
-                record.agent_phase = AgentPhase.EXITED
+                record.has_agent_exited, record.agent_phase = True, AgentPhase.EXITED
             await runtime.cancel_tasks()
             if launcher:
                 await launcher.stop()
