@@ -42,6 +42,7 @@ OpenAI's SDKs send no idempotency key, but mark a retry with `x-stainless-retry-
 
 A wrong answer is worse than a duplicate, so the router no longer guesses. A turn's own call claims it in the write that appends it, at no further cost. A retry waits for an equal unclaimed turn, gives its call 2 s, and then claims it.
 The conditional write decides, so neither a timer nor a paused router can give one turn to two calls. A call that loses gets a retryable 503.
+A retry must arrive within 8 s of the turn's end, because after 10 s a call that cannot write discloses the turn's ID ([K2360](bugs/K2360.md)).
 
 This covers the seconds for which a turn runs, on any connection and router. It gives up the milliseconds between the last write and the reply's arrival, where no evidence exists ([K1741](bugs/K1741.md)).
 In the sweep, that is one fault at one call for each of three operations. The other cost is that the retry of a refused call waits for equal running turns.

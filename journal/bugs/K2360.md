@@ -10,8 +10,10 @@
 
 **Cause:** The error disclosed a turn that no call had claimed, and the outage prevented any write that could claim it.
 
-**Fix:** Such an error has no ID. A read of the items claims the turns that it shows.
+**Fix:** That error comes 10 s after the turn's end, so a retry must now arrive within 8 s instead of 60. Any other error with the ID, and a read of the items, claim the turn.
 
-**Cost:** After that error, a client without a key finds its answer only in the conversation's items.
+**Cost:** A retry after a long timeout of its client runs the turn again ([K2364](K2364.md)).
 
-**Test:** `tests/simulator/test_sdk_retries.py::test_error_does_not_disclose_a_turn_that_a_retry_can_claim`, and `test_turn_whose_client_gave_up_is_not_given_to_a_later_call`
+**Failed attempts:** Without the ID in the error, a client could not tell an accepted turn from a refused one. `tests/simulator/test_conversation_turns.py` showed that.
+
+**Test:** `tests/simulator/test_sdk_retries.py::test_retry_does_not_get_a_turn_whose_id_an_error_has_disclosed`, and `test_turn_whose_client_gave_up_is_not_given_to_a_later_call`

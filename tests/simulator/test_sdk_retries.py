@@ -2,9 +2,13 @@
 
 import asyncio
 import random
+from unittest.mock import AsyncMock
 
 import pytest
 
+from hearthline.protocol.errors import RequestError
+from hearthline.router import failures
+from hearthline.router.forwarding.remote import RemoteHandle
 from hearthline.router.lookup.reader import RequestReader
 from hearthline.testbed.simulator.scheduler import ProcessState
 from tests.support.conversation_client import TURN, Client
@@ -61,9 +65,9 @@ def test_retry_of_a_refused_call_is_not_taken_for_an_equal_concurrent_turn():
     client.run(run_steps)
 
 
-@pytest.mark.parametrize("delay_s", [0.5, 20])
+@pytest.mark.parametrize("delay_s", [0.5, 8])
 def test_retries_share_the_turns_of_a_dead_router(delay_s):
-    """After 20 s the job has appended them."""
+    """After 8 s they have ended."""
     client = Client()
 
     async def run_steps():
@@ -88,7 +92,7 @@ def test_turn_whose_client_gave_up_is_not_given_to_a_later_call(between):
         start_turn(client, METRO_ROUTERS[0])
         await asyncio.sleep(1)
         client.cluster.routers[METRO_ROUTERS[0]].kill()
-        await asyncio.sleep(80 if between == "pause" else 15)
+        await asyncio.sleep(15 if between == "pause" else 6)
         if between == "turn":
             await client.create_turn("other")
         elif between == "read":
@@ -109,7 +113,7 @@ def test_retry_gets_its_turn_after_another_call_has_added_an_item():
         start_turn(client, METRO_ROUTERS[0])
         await asyncio.sleep(1)
         client.cluster.routers[METRO_ROUTERS[0]].kill()
-        await asyncio.sleep(15)
+        await asyncio.sleep(6)
         await client.fleet.call(ENTRY_ROUTER, "POST", f"{client.path}/items", build_items("a"))
         await start_turn(client, ENTRY_ROUTER, headers=RETRY_HEADERS)
         assert (await client.list_texts()).count(SECRET) == 1
@@ -117,17 +121,25 @@ def test_retry_gets_its_turn_after_another_call_has_added_an_item():
     client.run(run_steps)
 
 
-def test_error_does_not_disclose_a_turn_that_a_retry_can_claim():
-    """K2360."""
+@pytest.mark.parametrize("has_store", [False, True])
+def test_retry_does_not_get_a_turn_whose_id_an_error_has_disclosed(monkeypatch, has_store):
+    """K2360. Either the append fails, or the wait for the outcome."""
     client = Client()
+    service = client.cluster.object_service
 
     async def run_steps():
+        if has_store:
+            error = RequestError(failures.OWNER_UNREACHABLE)
+            monkeypatch.setattr(RemoteHandle, "wait_for_outcome", AsyncMock(side_effect=error))
         turn = start_turn(client, ENTRY_ROUTER)
         await asyncio.sleep(1)
-        client.cluster.object_service.state = ProcessState.DEAD
-        reply = await turn
-        assert reply.status == 503
-        assert b"req_" not in reply.content and "x-request-id" not in reply.headers
+        service.state = ProcessState.RUNNING if has_store else ProcessState.DEAD
+        first_id = (await turn).body["error"]["request_id"]
+        monkeypatch.undo()
+        service.state = ProcessState.RUNNING
+        assert (await start_turn(client, ENTRY_ROUTER, headers=RETRY_HEADERS)).body[
+            "id"
+        ] != first_id
 
     client.run(run_steps)
 

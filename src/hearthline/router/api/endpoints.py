@@ -13,7 +13,7 @@ from hearthline.registry.key_proofs import KeyProof
 from hearthline.router import failures
 from hearthline.router.api import inputs
 from hearthline.router.api.connection import Request
-from hearthline.router.api.errors import INTERNAL_ERROR, attribute_failure, is_transient
+from hearthline.router.api.errors import INTERNAL_ERROR, attribute_failure
 from hearthline.router.api.event_stream import EventStream, Renderer, TokenOffsets
 from hearthline.router.api.handlers import (
     REQUEST_ID_PATTERN,
@@ -416,13 +416,8 @@ def _build_resume_call(
 
 
 def create_interruption_response(failure: Failure, info: RequestInfo) -> Response:
-    """Return the error of a call whose request goes on. Without a key, a retry would run it twice.
-
-    An SDK's retry can claim a conversation's turn without a key, so its ID stays undisclosed.
-    """
-    is_claimable = info.is_turn and not info.idempotency_hash and is_transient(failure)
-    if not is_claimable:
-        failure = attribute_failure(failure, info.request_id, None)
+    """Return the error of a call whose request goes on. Without a key, a retry would repeat it."""
+    failure = attribute_failure(failure, info.request_id, None)
     return create_error_response(failure, may_retry=bool(info.idempotency_hash))
 
 

@@ -88,6 +88,8 @@ class OpenCall(msgspec.Struct, frozen=True, array_like=True, gc=False):
     body_hash: bytes
     claim_id: bytes = b""
     """Identifies the retry that returns the turn instead. See `sdk_retries.py`."""
+    has_failed: bool = False
+    """Whether the call is known to have ended without disclosing the ID."""
 
 
 class Document(msgspec.Struct, frozen=True):
@@ -161,14 +163,14 @@ class Document(msgspec.Struct, frozen=True):
         added_ids = (item.response_id for item in reversed(self.items))
         latest_ids = {*itertools.takewhile(self.open_calls.__contains__, added_ids)}
         latest_ids.update(self.pending_ids)
-        expected = OpenCall(body_hash)
-        return [i for i, call in self.open_calls.items() if call == expected and i in latest_ids]
+        calls = (each for each in self.open_calls.items() if each[0] in latest_ids)
+        return [i for i, call in calls if call.body_hash == body_hash and not call.claim_id]
 
-    def open_call(self, response_id: str, body_hash: bytes) -> "Document":
+    def open_call(self, response_id: str, call: OpenCall) -> "Document":
         is_live = self.get_turn_state(response_id) in (TurnState.PENDING, TurnState.APPENDED)
-        if response_id in self.open_calls or not is_live:
+        if self.get_claim_id(response_id) or not is_live:
             return self
-        calls = [*self.open_calls.items(), (response_id, OpenCall(body_hash))]
+        calls = [*(self.open_calls | {response_id: call}).items()]
         return replace(self, open_calls=dict(calls[-_MAX_OPEN_CALL_COUNT:]))
 
     def close_call(self, response_id: str) -> "Document":

@@ -6,9 +6,9 @@ from hearthline.journal.records import Mode, RequestInfo
 from hearthline.protocol.errors import RequestError
 from hearthline.router.api.connection import Request
 from hearthline.router.api.conversations.access import ConversationAccess
-from hearthline.router.api.conversations.document import Document, Size
+from hearthline.router.api.conversations.document import Document, OpenCall, Size
 from hearthline.router.api.conversations.resent_items import find_new_indexes
-from hearthline.router.api.conversations.sdk_retries import claim_open_turn
+from hearthline.router.api.conversations.sdk_retries import claim_open_turn, get_max_age_s
 from hearthline.router.api.handlers import authenticate, prove_key
 from hearthline.router.api.responses.conversations import Conversation, TurnReader
 from hearthline.router.requests.interfaces import RequestHandle, RequestService
@@ -48,10 +48,12 @@ class NewTurn:
         if self._is_keyed or not request.call.head.is_retry:
             return None
         tenant, key, store = request.call.tenant, prove_key(service, request), self._access.store
-        for response_id in (await self._read_document()).list_open_turns(self._body_hash):
+        arrived_at, document = self._runtime.get_wall_time(), await self._read_document()
+        for response_id in document.list_open_turns(self._body_hash):
             self._document, started_at = None, self._runtime.get_time()
+            min_end_at = arrived_at - get_max_age_s(document.open_calls[response_id])
             if state := await claim_open_turn(
-                service, self._runtime, store, tenant, response_id, key
+                service, self._runtime, store, tenant, response_id, key, min_end_at
             ):
                 return service.open_repeat(state, key)
             authenticate(service, request)
@@ -75,15 +77,16 @@ class NewTurn:
         """List an accepted request, and release it. If that fails, its client never gets the ID."""
         response_id, size, store = handle.info.request_id, self._measure_input(), self._access.store
 
-        def open_call(document: Document) -> Document:
-            return document if self._is_keyed else document.open_call(response_id, self._body_hash)
+        def open_call(document: Document, *, has_failed: bool = True) -> Document:
+            call = OpenCall(self._body_hash, has_failed=has_failed)
+            return document if self._is_keyed else document.open_call(response_id, call)
 
         def list_turn(document: Document) -> Document:
             if self._is_prewarm:
                 return document.begin_prewarm(response_id)
             changed = document.begin_turn(response_id, size, self._service.is_in_lost_metro)
             is_open = changed is not document and handle.info.mode is Mode.BLOCKING
-            return open_call(changed) if is_open else changed
+            return open_call(changed, has_failed=False) if is_open else changed
 
         is_listed = False
         try:

@@ -12,17 +12,24 @@ from hearthline.journal.records import Outcome
 from hearthline.protocol.errors import RequestError
 from hearthline.registry.key_proofs import KeyProof
 from hearthline.router import failures
-from hearthline.router.api.conversations.document import Document
+from hearthline.router.api.conversations.access import APPEND_TIMEOUT_S
+from hearthline.router.api.conversations.document import Document, OpenCall
 from hearthline.router.api.conversations.store import DocumentStore
 from hearthline.router.requests.interfaces import RequestService
 from hearthline.runtime import Runtime
 
-_MAX_AGE_S = 60.0
-"""The time after a turn's end in which a retry can claim it."""
 _POLL_INTERVAL_S = 0.25
 _POLL_COUNT = 8
 """The turn's own call has this many intervals to claim it first."""
 _CLAIM_ID_BYTES = 8
+
+
+def get_max_age_s(call: OpenCall) -> float:
+    """Return how long after a turn's end a retry may arrive.
+
+    A call that cannot append its turn discloses the ID after `APPEND_TIMEOUT_S`, without a write.
+    """
+    return 60.0 if call.has_failed else 0.8 * APPEND_TIMEOUT_S
 
 
 async def claim_open_turn(
@@ -32,6 +39,7 @@ async def claim_open_turn(
     tenant: str,
     response_id: str,
     key: KeyProof,
+    min_end_at: float,
 ) -> Outcome | None:
     """Wait for the turn's end. Return it, unless it has failed or another call has claimed it."""
     if service.is_in_lost_metro(response_id):
@@ -42,7 +50,7 @@ async def claim_open_turn(
         if failures.is_absence(error) or failures.is_damage(error):
             return None
         raise
-    if outcome.failure or runtime.get_wall_time() > outcome.finished_at + _MAX_AGE_S:
+    if outcome.failure or outcome.finished_at < min_end_at:
         return None
     for _ in range(_POLL_COUNT):
         await asyncio.sleep(_POLL_INTERVAL_S)

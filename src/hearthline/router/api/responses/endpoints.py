@@ -267,6 +267,8 @@ class ResponsesEndpoints(Endpoints):
 
     async def _handle_create(self, request: Request) -> Response | None:
         response = await super()._handle_create(request)
+        if response and request.handle and isinstance(request.ending, Failure):
+            await self._close_call(request, request.handle.info)  # The error has the turn's ID.
         return (
             await self._prepare_response(request, response, is_replay=False) if response else None
         )
@@ -278,6 +280,14 @@ class ResponsesEndpoints(Endpoints):
     async def _handle_cancel(self, request: Request) -> Response:
         response = await super()._handle_cancel(request)
         return await self._prepare_response(request, response, is_replay=True)
+
+    async def _close_call(self, request: Request, info: RequestInfo) -> None:
+        if info.is_turn and not info.idempotency_hash:
+            access = self._conversations.open_conversation(
+                request, find_conversation_id(info) or ""
+            )
+            with contextlib.suppress(RequestError):
+                await access.store.update_document(lambda each: each.close_call(info.request_id))
 
     async def _prepare_response(
         self, request: Request, response: Response, *, is_replay: bool
