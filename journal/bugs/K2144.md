@@ -14,7 +14,7 @@
 
 **Cause:** After one request, a tenant's lease was renewed for two minutes, and its ledger was polled and written for longer. The first router coordinates them all.
 
-**Fix:** Below half of the limit, a lease is released after 5 idle seconds, and its ledger is polled once. A first renewal waits for the next tick, which shares one write. A single request causes at most 15 renewals and polls instead of 72. On a busier machine, the routers then used 58% and 47%, and 2.1% were refused.
+**Fix:** Below half of the limit, a lease is released after 5 idle seconds unless its answers are long ([K2380](K2380.md)), and its ledger is polled once. A first renewal waits for the next tick, which shares one write. A single request causes at most 15 renewals and polls instead of 72. On a busier machine, the routers then used 58% and 47%, and 2.1% were refused.
 
 **Why it remains:** A ledger must be in the journal before its lease is used, and one router of a metro has the meter that settles it.
 

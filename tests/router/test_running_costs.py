@@ -22,9 +22,9 @@ def build_chunk(delta):
         (build_chunk({"tool_calls": [{"index": 1}]}), False),
     ],
 )
-def test_response_with_tools_is_followed_except_in_a_tool_call(event, is_followed):
-    """K2121 and K2161."""
+def test_response_with_tools_is_followed_until_a_tool_call(event, is_followed):
+    """K2121, K2161 and K2381."""
     request = OwnedRequest.__new__(OwnedRequest)
     request.context, request.readers = Mock(), Mock(streams=[Mock()])
-    request._attempts = Mock(current=Mock(events=[event] * 3))
+    request._attempts = Mock(current=Mock(events=[event, "text", "text"]))
     assert _is_followed(request) is is_followed

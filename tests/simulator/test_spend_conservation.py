@@ -621,3 +621,18 @@ def test_unreserved_answers_use_the_limit_and_none_is_lost(seed):
         assert set(await fetch_statuses(tenant, request_ids)) == {200}
 
     tenant.run(send_traffic)
+
+
+def test_pause_does_not_reset_the_mean_output():
+    """K2380. With the mean, admission refuses the streams that would later be stopped."""
+    tenant = SpendingTenant(1, limit_cents=200)
+    options = {"router_id": "north-router-0", "max_output_tokens": None}
+
+    async def send_traffic():
+        await tenant.send_requests(2, 5, ["stream"], 800, **options)
+        await asyncio.gather(*tenant._tasks)
+        await asyncio.sleep(10)
+        await tenant.send_requests(10, 3, ["stream"], 800, **options)
+
+    assert tenant.run(send_traffic) <= 200
+    assert SPEND_CODE not in tenant.codes

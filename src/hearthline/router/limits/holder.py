@@ -192,9 +192,9 @@ class LeaseHolder:
         return bool(limit and isinstance(holding, SpendHolding) and holding.is_near_limit(limit))
 
     def report_running_costs(self, quota: Quota, costs: dict[int, int]) -> None:
-        """Send `costs` as `SpendReport.running_costs` at once, if `quota` is near its limit."""
+        """Send `costs` as `SpendReport.running_costs` at once."""
         holding = self.open_spend_holding(quota)
-        if holding and self.is_near_limit(quota) and not holding.is_renewing:
+        if holding and not holding.is_renewing:
             holding.running_costs = costs
             self._new_holdings[quota] = holding
 

@@ -78,7 +78,8 @@ class RunningCosts:
             if not self._membership.is_session_certain:
                 continue  # An adopter may have finished the requests, and billed them.
             for quota, excess_costs in by_quota.items():
-                self._report_outputs(quota, excess_costs)
+                if self._holder.is_near_limit(quota):
+                    self._report_outputs(quota, excess_costs)
             await asyncio.sleep(MIN_RENEWAL_INTERVAL_S / 2)  # For the replies.
             for quota, excess_costs in by_quota.items():
                 self._stop_requests(quota, excess_costs)
@@ -169,12 +170,13 @@ def _is_running(request: OwnedRequest) -> bool:
 def _is_followed(request: OwnedRequest) -> bool:
     """Return whether a client receives the output now, so that a stop would bill it.
 
-    None is relayed before a validation, and a Responses stream can hold back tool calls.
+    None is relayed before a validation, and a Responses stream can hold back all from its first
+    tool call on.
     """
     if not any(each.cursor.token_count for each in request.readers.streams):
         return False
     may_hold_calls = request.info.api_context and request.context.work.prompt.features.has_tools
-    return not (may_hold_calls and request.is_calling_tool)
+    return not (may_hold_calls and request.has_tool_call)
 
 
 def _is_awaited(request: OwnedRequest) -> bool:

@@ -90,11 +90,12 @@ class SpendHolding(Holding):
         return self._balance < amount / 2 if amount > 0 else self.lease.is_provisional
 
     def is_dispensable(self, now: float) -> bool:
-        """Return whether the lease can be released before `IDLE_TIMEOUT_S`."""
+        """Return whether the lease can be released before `IDLE_TIMEOUT_S`, with the mean output."""
         return (
             now > self.offered_at + _LOW_USE_IDLE_TIMEOUT_S
             and self.lease.used + self.report.used < _LOW_USE_SHARE * (self._limit or 0)
             and not self.lease.is_provisional
+            and self.estimate_output_tokens() == DEFAULT_OUTPUT_TOKENS
             and not any(each.reservations for each in self._periods.values())
         )
 

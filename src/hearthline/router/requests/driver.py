@@ -83,10 +83,10 @@ class OwnedRequest:
         return self.context.work.info
 
     @property
-    def is_calling_tool(self) -> bool:
-        """Whether the last event, or the one before the answer's end, is part of a tool call."""
-        last_events = attempt.events[-2:] if (attempt := self._attempts.current) else []
-        return any(not isinstance(e, str) and b'"tool_calls":' in e.json for e in last_events)
+    def has_tool_call(self) -> bool:
+        """Whether the current attempt has begun a tool call. This scans its events."""
+        output = attempt.events if (attempt := self._attempts.current) else []
+        return any(not isinstance(e, str) and b'"tool_calls":' in e.json for e in output)
 
     def predict_tokens(self, duration_s: float) -> float:
         """Return the output after `duration_s` more at its mean rate, or 0 after the outcome."""
