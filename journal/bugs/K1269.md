@@ -4,7 +4,7 @@
 
 **Rank:** 1
 
-**Issue:** Long lines of a batch, non-streaming turns of conversations and streamed tool calls of responses can exceed a spend limit by their cost. Beside long answers, running requests can exceed it by their reservations
+**Issue:** Long lines of a batch, non-streaming turns of conversations and streamed responses after their first tool call can exceed a spend limit by their cost. Beside long answers, running requests can exceed it by their reservations
 
 **Workaround:** Set `max_tokens` to 4,096 or less in every request
 

@@ -12,4 +12,4 @@
 
 **Fix:** Only a tool call counts as one.
 
-**Test:** `tests/router/test_running_costs.py::test_response_with_tools_is_followed_until_a_tool_call`
+**Test:** `tests/router/test_running_costs.py::test_response_with_tools_is_stopped_only_before_a_tool_call`

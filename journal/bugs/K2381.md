@@ -10,6 +10,6 @@
 
 **Cause:** The fix of [K2161](K2161.md) looked only at the last events, but a call holds back every later item.
 
-**Fix:** Such a stream is neither counted nor stopped from its first call on. It is [withheld](../spend-limits.md#withheld-answers) if it ends at the limit.
+**Fix:** Such a stream is not stopped from its first call on, and so can exceed the limit ([K1269](K1269.md)).
 
-**Test:** `tests/router/test_running_costs.py::test_response_with_tools_is_followed_until_a_tool_call`
+**Test:** `tests/router/test_running_costs.py::test_response_with_tools_is_stopped_only_before_a_tool_call`

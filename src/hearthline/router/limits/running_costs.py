@@ -113,7 +113,7 @@ class RunningCosts:
             if (
                 overdraft >= excess.output_cost
                 and request.state.policy.is_streamed
-                and _is_followed(request)
+                and _can_be_stopped(request)
                 and _is_running(request)
                 and _predict_cost(request, 0.0) > reservation.cost_nano_usd
             ):
@@ -168,15 +168,14 @@ def _is_running(request: OwnedRequest) -> bool:
 
 
 def _is_followed(request: OwnedRequest) -> bool:
-    """Return whether a client receives the output now, so that a stop would bill it.
+    """Return whether output is relayed to a client now. None is before a validation."""
+    return any(each.cursor.token_count for each in request.readers.streams)
 
-    None is relayed before a validation, and a Responses stream can hold back all from its first
-    tool call on.
-    """
-    if not any(each.cursor.token_count for each in request.readers.streams):
-        return False
-    may_hold_calls = request.info.api_context and request.context.work.prompt.features.has_tools
-    return not (may_hold_calls and request.has_tool_call)
+
+def _can_be_stopped(request: OwnedRequest) -> bool:
+    """A stop must bill the output, but a Responses stream can hold it back from a tool call on."""
+    may_hold_output = request.info.api_context and request.context.work.prompt.features.has_tools
+    return _is_followed(request) and not (may_hold_output and request.has_tool_call)
 
 
 def _is_awaited(request: OwnedRequest) -> bool:

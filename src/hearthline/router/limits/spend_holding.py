@@ -90,7 +90,7 @@ class SpendHolding(Holding):
         return self._balance < amount / 2 if amount > 0 else self.lease.is_provisional
 
     def is_dispensable(self, now: float) -> bool:
-        """Return whether the lease can be released before `IDLE_TIMEOUT_S`, with the mean output."""
+        """Return whether the lease and the mean output can be dropped before `IDLE_TIMEOUT_S`."""
         return (
             now > self.offered_at + _LOW_USE_IDLE_TIMEOUT_S
             and self.lease.used + self.report.used < _LOW_USE_SHARE * (self._limit or 0)
