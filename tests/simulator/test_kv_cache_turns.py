@@ -35,6 +35,9 @@ def move_long_prompt(
             r for each in cluster.routers.values() for r in each.router.requests.by_id.values()
         )
         (request,) = (each for each in owned if each.info.tenant == "tenant")
+        for run in cluster.collect_history(0, [], []).engine_runs:
+            for each in cluster.routers.values() if run.request_label == "rblocker0" else ():
+                each.router.fleet.nodes[run.node_id].gpus[0].id_hash = 0  # It gets the first turn.
         await cluster.set_budget(request.state.record.node_id, 0)
 
     requests = [create_request("long", 0, 1000, prompt_tokens), *other_requests]
@@ -55,6 +58,14 @@ def test_new_prefills_do_not_overtake_a_moved_one_until_it_is_replaced():
     chats = create_chats("chat", 170, 4, 0.25, 150, 1200)
     _, wait_s = move_long_prompt(3, 24_000, chats, prefill_rate=10_000, cache_tokens=40_000)
     assert 0 < wait_s < 20
+
+
+def test_turn_leaves_a_gpu_whose_long_answer_excludes_the_moved_request():
+    """K2382."""
+    blockers = create_chats("blocker", 1, 2, 0, 3000, 20_000)
+    chats = create_chats("chat", 220, 6, 0.2, 150, 1200)
+    _, wait_s = move_long_prompt(3, 24_000, blockers + chats, cache_tokens=40_000)
+    assert 0 < wait_s < 25
 
 
 def test_moved_request_that_waits_for_long_answers_blocks_only_one_gpu():

@@ -32,6 +32,12 @@ MAX_REPEATED_SEARCH_COUNT = 32
 _MOVE_QUEUE_S = 0.5
 """How long a moved request's reservation waits at a node for a slot."""
 _MAX_MOVE_DEADLINE_FACTOR = 16
+_FIRST_TURN_SEARCH_COUNT = 16
+"""The searches, of about 0.6 s, after which a move's turn for KV cache passes to the next GPU.
+
+One long answer may exclude it from the first. Each later turn is as long as all before it, so that
+a GPU with streams of any length drains at last.
+"""
 _MOVE_TIME_CONSTANT_S = 3.0
 _MOVE_RESERVE_FACTOR = 3
 """Recent moves leave this multiple of their own slots free, since more of them will follow."""
@@ -190,6 +196,8 @@ class Placer:
             waiter.handle_result(offer)
         else:
             if isinstance(search, Search):
-                waiter.demand.turn_gpu = search.select_turn_gpu()
+                count = waiter.search_count
+                is_change_due = count >= _FIRST_TURN_SEARCH_COUNT and count.bit_count() == 1
+                waiter.demand.turn_gpu = search.select_turn_gpu(is_change_due=is_change_due)
             # By age, requests that no GPU takes would keep the later ones from searching.
             self._moves.add_waiter(waiter, queued_at=self.get_time())

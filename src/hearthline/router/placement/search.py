@@ -127,12 +127,17 @@ class Search:
             self._timer.cancel()
         self._pending, self._offer, self._timer, self._handle_result = {}, None, None, None
 
-    def select_turn_gpu(self) -> Gpu | None:
+    def select_turn_gpu(self, *, is_change_due: bool) -> Gpu | None:
         """Return `Demand.turn_gpu` for the next search. Other moves tend to select the same one."""
-        if (gpu := self._demand.turn_gpu) and self._costs.pool.is_usable(gpu):
-            return gpu
-        gpus = [each for each in self._costs.asked_gpus if self._costs.pool.is_usable(each)]
-        return min(gpus, key=lambda each: (not each.node.is_local, each.id_hash), default=None)
+        current, pool = self._demand.turn_gpu, self._costs.pool
+        if current and pool.is_usable(current) and not is_change_due:
+            return current
+        previous_hash = current.id_hash if current else -1
+        return min(
+            (each for each in self._costs.asked_gpus if pool.is_usable(each)),
+            key=lambda each: (not each.node.is_local, each.id_hash <= previous_hash, each.id_hash),
+            default=None,
+        )
 
     def handle_pull(self, reservation: Reservation, pull: Pull) -> None:
         if not self._record_answer(reservation, is_pending=False):
