@@ -1,6 +1,12 @@
 # K350: In an overload, a home that failed canaries kept serving
 
-**Status:** fixed
+**Status:** partly fixed
+
+**Rank:** 2
+
+**Issue:** A GPU gets no canary while streams hold all of its slots, so its wrong answers are found only after one has ended
+
+**Workaround:** Keep spare capacity
 
 **Found by:** an independent model-run test
 
@@ -12,9 +18,9 @@
 
 On three homes with one slot and requests of 20 s, a home that turned bad got 5, 2, 6 and 4 further requests before this step, and 2, 2, 3 and 1 after it. Its quarantine took 53 to 133 s, and now 32 to 74 s.
 
-A canary still cuts no stream. A GPU whose slots stay taken meanwhile starts no request either, so that delay is the limit [K14](K14.md).
+**Why it remains:** A canary beside those streams would exceed the GPU's slots, against P3, and one in place of a stream would cut a customer's answer for a routine check. The same holds for the control homes, whose pass a quarantine needs ([K380](K380.md)). Such a GPU starts no request meanwhile either.
 
-**Test:** `tests/simulator/test_audits.py::test_every_router_withholds_a_bad_home_while_the_other_homes_have_no_free_slot` and `test_bad_home_whose_slot_is_always_taken_gets_few_further_requests`. The second replaces an expected failure that demanded a quarantine while no slot became free.
+**Test:** `tests/simulator/test_audits.py::test_every_router_withholds_a_bad_home_while_the_other_homes_have_no_free_slot` and `test_bad_home_whose_slot_is_always_taken_gets_few_further_requests`. The expected failure `test_bad_home_is_quarantined_while_slots_stay_taken` shows the open part.
 
 **Cost:** An honest, busy GPU that fails two canaries by rounding, about one examination in 50, takes no new work for a few seconds. See also K380.
 

@@ -16,7 +16,7 @@
 
 **Fix:** With `watchdog = "off"`, only the testbed's fake engines get work. Every 2 s the watchdog reads the enforced power limit of the NVIDIA GPUs that hold each engine's model. If that exceeds `idle_watts` plus `active_watts`, agent and watchdog count it instead ([power-lease.md](../power-lease.md#configured-watts-that-are-too-low)). On real processes with a mock `nvidia-smi`, a home whose limit was 1 W above its budget offered no slot, and served again at 1 W more. No GPU was available for a test.
 
-**Test:** `tests/node/test_power_limits.py`, whose last test shows the open part; `tests/node/test_limit_changes.py::test_real_engine_gets_no_work_without_a_watchdog`
+**Test:** `tests/node/test_power_limits.py`, whose last test shows the open part; `tests/node/test_limit_changes.py::test_real_engine_gets_no_work_without_a_watchdog`. `tests/node/test_reclaim.py::test_home_without_a_watchdog_stops_an_engine_that_ignores_cancels` still fails for a fake engine, which draws no power.
 
 **Cost:** A home with a real engine and "off" must be configured again. Two runs of `nvidia-smi` every 2 s. A GPU that is configured below its limit, against the manual, needs a budget for the limit.
 

@@ -13,6 +13,7 @@ import psutil
 import pytest
 import tomli_w
 
+from hearthline.config import ConfigError
 from hearthline.node.config import load_node_config
 from hearthline.node.engine_record import Phase
 from hearthline.node.state_files import (
@@ -21,10 +22,12 @@ from hearthline.node.state_files import (
     find_process,
     map_engine_record,
 )
+from hearthline.node.status import read_status
 from hearthline.node.watchdog import exits
 from hearthline.router.config import ModelConfig, RouterConfig
 from hearthline.runtime import read_lease_clock
 from tests.support.cluster import override_config, start_cluster
+from tests.support.expected_failures import expect_failure
 from tests.support.sdk import cancel_chat
 from tests.support.waiting import wait_until
 from tests.support.watchdog import has_exited
@@ -261,6 +264,20 @@ def test_engine_state_after_exits(
         home = Home(cluster, tmp_path, stack, watchdog_mode, engine == "managed")
         home.start_work(work)
         assert home.run_steps(steps) == expected_state
+
+
+@expect_failure("K2375: a silent panel is a cut")
+def test_engine_runs_after_a_clean_stop_of_the_home_and_its_panel(cluster, tmp_path):
+    with contextlib.ExitStack() as stack:
+        home = Home(cluster, tmp_path, stack, "external", is_managed=False)
+        home.start_work("abandoned")
+        home.run_steps("stop_agent stop_watchdog wait_for_guard")
+        with pytest.raises(ConfigError, match=f"kill {home.find_guard().pid}"):
+            read_status(load_node_config(tmp_path / "node.toml"))
+        stack.callback(cluster.set_panel_silent, NODE_ID, False)
+        cluster.set_panel_silent(NODE_ID, True)
+        wait_until(lambda: read_lease_clock() > home.record.lease_asked_at + 4)
+        assert wait_until(home.get_engine_state) == "running"
 
 
 def test_guard_yields_to_the_next_watchdog(cluster, tmp_path):

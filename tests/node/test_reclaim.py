@@ -16,6 +16,7 @@ from hearthline.protocol.messages import (
     Release,
     StopReason,
 )
+from tests.support.expected_failures import expect_failure
 from tests.support.node import FULL_WATTS, IDLE_WATTS, SLOT_WATTS, with_home
 
 STREAM_LEASE_S = 2.75
@@ -198,3 +199,13 @@ async def test_random_traffic_never_exceeds_slots_or_lease(home, seed):
     assert all(engine.calls for engine in home.engines)
     await sleep(2 * RETENTION_S)
     assert not any(home.agent.count_resources().values())
+
+
+@expect_failure("K53: nothing signals the engine")
+@with_home()
+async def test_home_without_a_watchdog_stops_an_engine_that_ignores_cancels(home):
+    home.engine.cancel_delay_s = None
+    home.router.start_attempt()
+    home.panel.budget_watts = 0
+    await sleep(3)
+    assert home.engine.calls[0].is_closed

@@ -321,6 +321,15 @@ async def test_owners_engine_is_restarted_under_a_lasting_cut_that_covers_a_slot
     assert home.engine.signals == expected
 
 
+@with_busy_home
+async def test_power_that_returns_in_steps_continues_an_owners_engine(home):
+    await home.set_budget(0, 100)
+    home.engine.set_counts(0, 0)
+    await home.set_budget(2 * IDLE_WATTS + SLOT_WATTS, 30)
+    await home.set_budget(FULL_WATTS, 5)
+    assert home.engine.signals == [SIGSTOP, SIGCONT]
+
+
 @pytest.mark.parametrize("restart_delay_s", [5, 5.1, 5.2])
 @with_busy_home
 async def test_owners_engine_that_restarts_during_a_cut_is_suspended_at_once(home, restart_delay_s):

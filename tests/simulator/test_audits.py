@@ -284,6 +284,13 @@ def test_bad_home_whose_slot_is_always_taken_gets_few_further_requests(seed):
     assert not any(labels[third_canary_index:])
 
 
+@expect_failure("K350: a GPU whose slots stay taken is not examined")
+@pytest.mark.parametrize("is_bad_home_busy", [False, True])
+def test_bad_home_is_quarantined_while_slots_stay_taken(is_bad_home_busy):
+    node_id, quarantined_ids, _ = run_overload(is_bad_home_busy)
+    assert quarantined_ids == [[node_id]] * 3
+
+
 @expect_failure_if("is_corrupted", "K14: a home serves until its next examination")
 def test_audited_fleet_completes_no_request_with_a_truncated_answer(is_corrupted):
     """The home that runs the first customer's request truncates every answer from then on."""

@@ -17,7 +17,13 @@ from hearthline.node.engine_record import WAITING_FOR_POWER
 from hearthline.node.engines.ollama.adapter import UNLOADED_MODEL_ERROR
 from hearthline.node.power import compute_draw_watts
 from hearthline.node.scheduling.gpu import Gpu
-from hearthline.node.state_files import AGENT_PID_FILE, is_locked, open_state_file
+from hearthline.node.state_files import (
+    AGENT_PID_FILE,
+    GUARD_PID_FILE,
+    find_process,
+    is_locked,
+    open_state_file,
+)
 from hearthline.node.tracked_engine import TrackedEngine
 from hearthline.runtime import Runtime
 
@@ -81,7 +87,10 @@ def read_status(config: NodeConfig) -> NodeStatus:
     """Return the running agent's status, or raise `ConfigError`."""
     directory = config.state_directory
     if not is_locked(directory / AGENT_PID_FILE):
-        raise ConfigError(f"no agent of this user is running with the state_directory {directory}")
+        message = f"no agent of this user is running with the state_directory {directory}"
+        if guard := find_process(directory / GUARD_PID_FILE):
+            message += f"; a guard keeps an engine under the lease, until `kill {guard.pid}`"
+        raise ConfigError(message)
     try:
         status = msgspec.json.decode((directory / _STATUS_FILE).read_bytes(), type=NodeStatus)
     except (OSError, ValueError) as error:

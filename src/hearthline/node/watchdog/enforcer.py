@@ -100,6 +100,8 @@ class _EngineState:
     found_at: float = 0.0
     has_process: bool = False
     suspended_at: float = 0.0
+    covered_since: float = 0.0
+    """Since when it has been suspended under a lease that covers one slot."""
     restart_at: float = math.inf
     load_deferred_at: float = 0.0
     """When the engine was last unhealthy only because the agent requested no model load."""
@@ -143,7 +145,8 @@ class _EngineState:
         return self.count_slots() > 0 and not is_needed
 
     def is_restart_due(self, now: float) -> bool:
-        return now - max(self.suspended_at, self.resumed_at) > SUSPENSION_TIMEOUT_S
+        since = self.suspended_at if self.config.is_managed else self.covered_since
+        return now - max(since, self.resumed_at) > SUSPENSION_TIMEOUT_S
 
     def awaits_restart(self, now: float) -> bool:
         """Whether a service manager may be starting an owner's engine after a kill."""
@@ -234,6 +237,8 @@ class Enforcer:
             self._suspend_excess()
         now = self._get_time()
         for state in self._states:
+            if state.record.phase != Phase.SUSPENDED or not self._is_covered(state, 1, now):
+                state.covered_since = now
             if not state.has_process:
                 is_due = state.config.is_managed and state.engine.is_start_due()
                 if is_due and not self._is_paused() and self._acquire_power(state, 1, now):
@@ -385,7 +390,8 @@ class Enforcer:
         state.suspended_hidden_work_s = min(remaining_s, HIDDEN_WORK_TIMEOUT_S)
         state.clear_counts()
         state.requested_count = 0
-        state.has_hidden_work, state.suspended_at = False, self._get_time()
+        state.has_hidden_work = False
+        state.suspended_at = state.covered_since = self._get_time()
 
     def _has_unattended_calls(self, state: _EngineState, now: float) -> bool:
         """Return whether a live but silent agent has open calls.
