@@ -7,12 +7,14 @@ import pytest
 from msgspec.structs import replace
 
 from hearthline.protocol.link import Identity, Role
+from hearthline.registry.routing import Routing
 from hearthline.router.config import MetroConfig
 from hearthline.testbed.fake_engine.config import MODEL
 from hearthline.testbed.scenario import Metro, Tenant
 from hearthline.testbed.simulator.router import create_credentials
 from tests.support.expected_failures import expect_failure
 from tests.support.journal_simulation import restore_database
+from tests.support.simulation.forwarding import set_routing
 from tests.support.simulator import METRO
 from tests.support.sweep.batches import upload_file
 from tests.support.sweep.fleet import ENTRY_ROUTER, METRO_ROUTERS, Fleet
@@ -29,6 +31,15 @@ async def rename_metro(fleet, name):
         router.start()
         fleet._start_server(router_id)
     await asyncio.sleep(20)
+
+
+async def rename_metro_everywhere(fleet, name):
+    await rename_metro(fleet, name)
+    addresses = [fleet.cluster.routers[each]._config.link_address for each in METRO_ROUTERS]
+    entry = fleet.cluster.routers[ENTRY_ROUTER]
+    entry._config = replace(entry._config, metros=(MetroConfig(name, tuple(addresses)),))
+    fleet.restart_router(ENTRY_ROUTER)
+    await asyncio.sleep(10)
 
 
 async def store_text(fleet):
@@ -82,12 +93,7 @@ def test_another_metro_forwards_an_earlier_id():
     async def run_steps():
         paths = await store_text(fleet)
         paths.append(f"files/{(await upload_file(fleet.call_until_success, b'private'))['id']}")
-        await rename_metro(fleet, "aurora")
-        addresses = [fleet.cluster.routers[each]._config.link_address for each in METRO_ROUTERS]
-        entry = fleet.cluster.routers[ENTRY_ROUTER]
-        entry._config = replace(entry._config, metros=(MetroConfig("aurora", tuple(addresses)),))
-        fleet.restart_router(ENTRY_ROUTER)
-        await asyncio.sleep(10)
+        await rename_metro_everywhere(fleet, "aurora")
         for router_id in METRO_ROUTERS:
             fleet.cluster.routers[router_id].pause()
         assert (await fleet.call(ENTRY_ROUTER, "GET", paths[0])).status == 503
@@ -96,5 +102,29 @@ def test_another_metro_forwards_an_earlier_id():
         for method, path in itertools.product(("GET", "DELETE"), paths):
             await fleet.call_until_success(ENTRY_ROUTER, method, path)
         await fleet.wait_for_erasure("private")
+
+    fleet.run(run_steps)
+
+
+@pytest.mark.parametrize(
+    "lost_metros",
+    [(METRO,), pytest.param((), marks=expect_failure("K2384: the earlier name remains a voter"))],
+)
+def test_repeat_of_an_earlier_key_returns_its_answer(lost_metros):
+    fleet = Fleet()
+    call = ENTRY_ROUTER, "POST", "responses", {"model": MODEL, "input": "a", "max_output_tokens": 4}
+
+    async def list_ids():
+        return [(await fleet.call_until_success(*call, key=f"key{e}"))["id"] for e in range(6)]
+
+    async def run_steps():
+        await asyncio.sleep(10)
+        expected_ids = await list_ids()
+        await asyncio.sleep(10)
+        await rename_metro_everywhere(fleet, "aurora")
+        weights = {"entry": 1, "aurora": 1, METRO: 0}
+        await set_routing(fleet.cluster, Routing(1, weights, lost_metros=lost_metros))
+        await asyncio.sleep(10)
+        assert await list_ids() == expected_ids
 
     fleet.run(run_steps)

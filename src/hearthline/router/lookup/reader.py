@@ -47,6 +47,7 @@ class RequestReader:
     ) -> None:
         self.query_accepting_router = resolver.query_accepting_router
         self.answer_submitter = resolver.answer_peer
+        self.is_lost_with_metro = resolver.is_lost_with_metro
         """Acts as `answer_peer`, within a `SUBMIT` call whose key has been checked."""
         self._metro = metro
         self._runtime = dependencies.runtime

@@ -185,6 +185,14 @@ class Resolver:
     def is_in_lost_metro(self, request_id: str) -> bool:
         return self._metros.is_lost(parse_metro(request_id))
 
+    async def is_lost_with_metro(self, request_id: str) -> bool:
+        """Act as `is_in_lost_metro`, unless that metro is known to serve under another name."""
+        if not (self.is_in_lost_metro(request_id) and (metro := parse_metro(request_id))):
+            return False
+        with contextlib.suppress(RequestError, StorageError):
+            metro = await self.find_present_name(metro)
+        return self._metros.is_lost(metro)
+
     def describe_unlisted_metro(self, metro: str, absence: Failure) -> Failure:
         """Return the failure for an ID of a metro that this router has no address of.
 

@@ -3,16 +3,13 @@
 import asyncio
 import contextlib
 import math
-from collections.abc import Callable
 from http import HTTPStatus
 
 from hearthline.claims.records import HASH_BYTES, Claim, Vote, hash_idempotency_key
 from hearthline.claims.table import ClaimTable
 from hearthline.journal.records import Outcome, RequestInfo
 from hearthline.protocol.errors import Failure, RequestError
-from hearthline.protocol.request_ids import parse_metro
 from hearthline.registry.key_proofs import KeyProof
-from hearthline.registry.routing import Routing
 from hearthline.router import failures
 from hearthline.router.claims.checks import KeyChecks
 from hearthline.router.claims.creation import NewClaim
@@ -44,7 +41,6 @@ class Repeats:
         table: ClaimTable,
         voting: Voting,
         checks: KeyChecks,
-        get_routing: Callable[[], Routing | None],
     ) -> None:
         self.lookup_budget = LookupBudget(dependencies.runtime)
         self._runtime = dependencies.runtime
@@ -54,7 +50,6 @@ class Repeats:
         self._table = table
         self._voting = voting
         self._checks = checks
-        self._get_routing = get_routing
         self._journal = dependencies.journal
 
     def create_claim(self, submission: Submission, replaced_ids: tuple[str, ...]) -> NewClaim:
@@ -144,9 +139,7 @@ class Repeats:
         assert claim, "open_repeat without a claim"
         is_same_body = _is_same_body(claim, submission)
         try:
-            if (routing := self._get_routing()) and (
-                parse_metro(claim.request_id) in routing.lost_metros
-            ):
+            if await self._reader.is_lost_with_metro(claim.request_id):
                 raise RequestError(failures.EXPIRED)
             if submission.is_forwarded:  # Its proof is valid only from the metro that it entered.
                 state = await self._reader.check_claim(tenant, claim.request_id)

@@ -118,7 +118,7 @@ class Ingress:
             list_metro_names,
         )
         checks = KeyChecks(runtime, self.claims, KeyArrivals(runtime, membership, peers))
-        repeats = Repeats(dependencies, reader, self.claims, self._voting, checks, get_routing)
+        repeats = Repeats(dependencies, reader, self.claims, self._voting, checks)
         self.local_submitter = local = LocalSubmitter(
             dependencies, requests, reader, capacity.catalogue, repeats
         )
