@@ -56,6 +56,18 @@ These runs alternated on an otherwise idle VM, with seeds 9601 to 9603 and 10 ho
 That VM's cores are much faster than those of [the other runs of the router](router-cpu.md), which served 309 to 382 a second. `site-loss` lost its majority, because a replica returned too slowly on pinned cores ([K1970](bugs/K1970.md)).
 Its invalid run also had four duplicate generations, which were not examined.
 
+Once a replica [returned sooner](replica-restarts.md), three alternating runs of `site-loss.toml`, with seeds 9711 to 9713 and 25 homes in a process, were valid and had no violation. **Both goals are still missed,** and the new code is no better than 0.9.0:
+
+| | Release 0.9.0 | ac63421b | Goal |
+|---|---|---|---|
+| Clean | 97.80, 99.25, 99.15% | 95.91, 98.88, 99.21% | 99.5% |
+| Traffic lost with the killed site, in s | 1.78, 0.30, 0.31 | 0.40, 0.41, 0.35 | 0.2 |
+| With the worse of the two silent sites | 0.16, 0.17, 0.17 | 3.35, 0.51, 0.17 | 0.2 |
+| The VM's wait for its host's cores, in s | 52, 6, 23 | 319, 77, 6 | |
+| A router's CPU for a request, in ms | 10.6 to 11.1 | 11.2 to 12.5 | |
+
+The worse runs are those in which the VM waited longest, but they were not traced.
+
 Three alternating runs of `assistants.toml` at 1.2x, with seeds 9701 to 9703, were valid and had no violation. Release 0.9.0 had 99.68, 99.68 and 99.74% clean, and af15c574 had 99.77, 99.65 and 99.66%.
 The served first token's p99 rose from 685-691 ms to 702-708 ms, and a request cost a router 7.3 to 7.6 ms in both.
 

@@ -340,3 +340,14 @@ async def test_late_read_after_a_prefills_end_does_not_show_a_chunked_prefill(ho
         home.engine.calls[0].emit_text("text", 5)
     home.engine.calls[1].emit_text()
     assert home.agent.ledger.gpus[0].scheduler._interleaved_token_s == math.inf
+
+
+@pytest.mark.parametrize("configured_rate", [2000, 8000])
+def test_slow_first_prefill_is_forgotten_while_prompts_share_a_cached_prefix(configured_rate):
+    """K2372."""
+    model = PrefillModel(build_engine_config(prefill_tokens_per_s=configured_rate))
+    model.add_sample(model.build_features(5450, 0, False), 3.7)
+    features = model.build_features(5450, 4000, False)
+    for _ in range(20):
+        model.add_sample(features, 1450 / 8000)
+    assert model.predict_s(features) == pytest.approx(1450 / 8000, rel=0.2)

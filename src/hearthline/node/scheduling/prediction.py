@@ -199,16 +199,15 @@ class PrefillModel(DurationModel):
         )
 
     def add_sample(self, features: Sequence[float], duration_s: float) -> None:
-        """Learn a lower cost of the first positions only from a prefill that has computed some.
+        """Learn from a prefill. A later turn lowers the first positions' cost only to its own.
 
-        A later turn cannot tell that cost from those of deep positions, or from the overhead.
+        It cannot tell that cost from those of deep positions, or from the overhead.
         """
         is_deep = features[_CACHED_INDEX] >= _FIRST_KNOT_TOKENS
+        # No position costs less than the first ones, so any prefill bounds their cost.
+        max_token_s = duration_s / max(1, features[_TOKEN_INDEX])
+        self._first_token_s = min(self._first_token_s, max_token_s)
         self._min_weights[_TOKEN_INDEX] = self._first_token_s if is_deep else 0.0
-        if is_deep and self._baseline_s < math.inf:
-            self._min_weights[_TOKEN_INDEX] = min(
-                self._first_token_s, self._baseline_weights[_TOKEN_INDEX]
-            )
         super().add_sample(features, duration_s)
         if not is_deep:
             self._first_token_s = self.weights[_TOKEN_INDEX]
