@@ -107,6 +107,12 @@ async def test_different_replay_ends_the_stream_with_an_error(replay):
     assert msgspec.json.decode(body.removeprefix(b"data: "))["error"]["is_transient"]
 
 
+async def test_client_gets_the_end_of_a_response_that_has_failed_meanwhile():
+    """K1526."""
+    ending = b"event: response.failed\ndata: {}\n\nevent: error\ndata: {}\n\n"
+    assert await resume_stream(FRAMES[:5], create_replay([FRAMES[0], ending])) == (ending, True)
+
+
 @pytest.mark.parametrize(
     ("attempt", "expected"), [(0, (FRAMES[1], True)), (1, (ERROR_FRAME, True))]
 )

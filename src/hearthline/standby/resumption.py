@@ -22,6 +22,7 @@ The client then needs time to resume by itself, before its request has had no re
 """
 
 _KEEP_ALIVE_INTERVAL_S = 5.0
+_FAILURE_EVENT = b"event: response.failed\n"
 _CONNECT_TIMEOUT_S = 2.0
 _REPLY_TIMEOUT_S = 5.0
 _READ_TIMEOUT_S = 12.0
@@ -164,6 +165,8 @@ class Resumption:
             pending += data
             new_frames = list[bytes]()
             for frame in _take_frames(pending):
+                if frame.startswith(_FAILURE_EVENT):  # A failed response replays no text.
+                    position = self._position
                 if self._has_reached_checkpoint(position):
                     new_frames.append(frame)
                 if not frame.startswith(b":"):
