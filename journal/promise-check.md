@@ -125,3 +125,28 @@ It judged two rules weaker: keyed 503s now get 15 s after a recovery, and a turn
 `simulate-faults --seeds 0:10000` ran at commit 3f50c837: 9,999 passed, and seed 4627 failed ([K1084](bugs/K1084.md)). That seed passes at later commits only because its random draws have shifted.
 
 `scripts/test-engines` ran at commit a0b4c1b4, in four parts side by side: 1,017 tests passed, 13 were skipped and one failed as expected. The recordings that it rewrote were not committed.
+
+## After the fixes to release 0.9.0
+
+35 of the 36 scenarios ran with seed 31 at 65e7503e, on three cores each. `disks` did not run. No request was lost or spliced, and no lease was exceeded.
+Almost every record first failed on a rule that an earlier change had broken without a run. With the corrected rules, 25 pass, 3 are inconclusive, and 7 fail:
+
+| Failed | Cause |
+|---|---|
+| `stalls` | [K440](bugs/K440.md) |
+| `archive` | [K2192](bugs/K2192.md) |
+| `forwarding-stalls` | [K2190](bugs/K2190.md) |
+| `accounts-disks`, `accounts-sites` | [K2191](bugs/K2191.md), [K1607](bugs/K1607.md) |
+| `full-journal` | One 503 for another tenant ([K183](bugs/K183.md)) |
+| `forwarding-routers` | The check's HAProxy, see below |
+
+| Rule | What was wrong | Now |
+|---|---|---|
+| A failure has a cause | A cancel had to precede the engine's last log record, which comes up to 0.1 s before the stop | It precedes the usage record, and the first reply with that outcome |
+| Runs once per attempt | A probe with a request's prompt size counted as its generation | Runs that end at a token limit are probes, since no client sets one |
+| Erased only after delivery | It required 60 s also with a retention of 30 s, and refused `request_lost` for delivered text after a recovery | The retention ends it sooner, and a recovery may drop only delivered text |
+| The check's HAProxy | It answered 503 itself while no router was ready | It then uses the running routers, as the generated configuration does |
+
+A second model read these changes, and judged them justified by the promises.
+
+`simulate-faults --seeds 20000:23000` ran at af15c574: 2,999 passed. In seed 21541, moved requests still filled the six slots 15 s after the faults, so its probes got 429. The rule is unchanged.

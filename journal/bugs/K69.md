@@ -1,6 +1,6 @@
 # K69: The black-box check has gaps, and its last run did not pass
 
-**Issue:** The black-box check [has gaps](../../docs/promises.md#the-black-box-check), and its latest full run failed on K50, K404, K440 and K1105
+**Issue:** The black-box check [has gaps](../../docs/promises.md#the-black-box-check), and no full run has passed
 
 **Status:** partly fixed
 
