@@ -13,6 +13,7 @@
 **Symptom:** It needs the loss of a journal within about 2 s of the request's end, or during an outage of the object store.
 In a model-run load with random faults, 2 of 716 keys ran again. By the times of its faults, one voter was cut off at their first calls, the second then lost its journal, and the third was declared lost.
 One of the two requests was in the lost metro's archive, which no other metro reads. Sending a voter its missed claims, as fleets of two metros do ([K1600](K1600.md)), could have saved that key. Larger fleets do not, and that was not tried.
+Another run declared three of five metros lost, after a fourth had lost its journal. 12 of 720 keys ran again. The four that were examined had no voter in the fifth metro.
 
 **Cause:** A fleet of one metro has one copy of a claim until the archive has the request. In a fleet of three or more, both voters of the majority must lose their journals too.
 
