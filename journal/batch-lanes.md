@@ -42,3 +42,14 @@ Checksums are in the file's record instead of in the parts, so routers of 0.9.0 
 | With lanes | 80 and 74 s | 90.8 and 91.7% | 78 and 77 s | 144 and 143 MiB |
 
 A test suite started on the same machine during the run of 80 s. The second row also has the release's other changes. The full scenario was not run again.
+
+After the later fixes, the same benchmark on four busy cores gave 107 and 119 lines a second, against 125 and 119 for release 0.9.0. The routers used 9.1 and 8.4 ms of CPU time a line, against 7.5 and 7.9.
+In the simulator, 2,000 lines take 37.8 s instead of 37.5, and 14% more function calls in the routers, spread over many modules. So batches are slower where routers lack CPU time.
+
+## Expiry and the limit on results, on real processes
+
+| Run | Result |
+|---|---|
+| The journal's clock advanced by 24 hours during a batch of 3,000 lines | `expired`. 80 lines were done and billed, and 2,920 got `batch_expired`. A file with a retention of an hour was erased |
+| It advanced by another 31 days | No file, batch or text remained |
+| 2,600 answers of 1 MB | `completed` after 339 s, with 2.02 GiB. 2,168 lines were done and billed, and 432 got `output_too_large`. The router stayed at 146 MiB |

@@ -59,3 +59,11 @@ These are times until an answer of 16 tokens is complete, in one simulated run e
 | 20 | 331 ms | 946 ms | 333 ms |
 | 200 | 366 ms | 1,946 ms | 341 ms |
 | 2,000 | 338 ms | 9,155 ms | 334 ms |
+
+These are first tokens on real processes, with two routers on two shared cores and the same store delays. A delete had removed the copy for the last column.
+
+| Turns | With the copy, five turns | Without it |
+|---|---|---|
+| 20 | 35 to 43 ms, and 176 for the process's first stream | 417 to 534 ms |
+| 200 | 47 to 73 ms | 1,316 to 1,460 ms |
+| 2,000 | 219 to 314 ms | 429 in four tries |
