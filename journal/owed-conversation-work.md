@@ -66,4 +66,4 @@ These are first tokens on real processes, with two routers on two shared cores a
 |---|---|---|
 | 20 | 35 to 43 ms, and 176 for the process's first stream | 417 to 534 ms |
 | 200 | 47 to 73 ms | 1,316 to 1,460 ms |
-| 2,000 | 219 to 314 ms | 429 in four tries |
+| 2,000 | 219 to 314 ms | 429, before the fix of [K2263](bugs/K2263.md) |

@@ -334,6 +334,23 @@ def test_long_chain_continues_after_its_copy_is_gone():
     fleet.run(run_steps)
 
 
+def test_chain_whose_reads_exceed_the_cpu_budget_continues(monkeypatch):
+    """K2263."""
+    fleet = Fleet()
+
+    async def run_steps():
+        body, response_ids = {"model": MODEL, "input": "a", "max_output_tokens": 1}, [None]
+        for _ in range(61):
+            body["previous_response_id"] = response_ids[-1]
+            created = await fleet.call_until_success(METRO_ROUTERS[0], "POST", "responses", body)
+            response_ids.append(created["id"])
+        await fleet.call_until_success(METRO_ROUTERS[0], "DELETE", f"responses/{response_ids[-1]}")
+        monkeypatch.setattr("hearthline.router.api.calls.CALL_COST_S", 0.01)
+        return (await fleet.call(METRO_ROUTERS[1], "POST", "responses", body)).status
+
+    assert fleet.run(run_steps) == 200
+
+
 def remove_links(database):
     """Leave the conversations' objects as release 0.9.0 has stored them."""
     for path, stored in list(database.objects.items()):

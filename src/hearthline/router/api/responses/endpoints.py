@@ -104,6 +104,9 @@ class CallTurnReader:
     async def hold_read_slot(self) -> AsyncIterator[None]:
         """Each read of a rebuild has its own timeout, and so follows earlier requests' reads."""
         self._read_count += 1
+        if self._read_count == _MAX_ORDINARY_READ_COUNT + 1:
+            with contextlib.suppress(RequestError):  # Exempts the call from its own reads' debt.
+                self.check_budget()
         async with self._own_slots:
             started_at = self._get_time() if self.is_rebuilding else self._started_at
             async with self._request.call.hold_read_slot(started_at, is_flex=self.is_flex):
