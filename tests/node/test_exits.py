@@ -266,6 +266,26 @@ def test_engine_state_after_exits(
         assert home.run_steps(steps) == expected_state
 
 
+@pytest.mark.parametrize("is_during_cut", [False, True])
+def test_restarted_watchdog_controls_an_engine_that_it_cannot_identify(
+    cluster, tmp_path, is_during_cut
+):
+    """K2390."""
+    with contextlib.ExitStack() as stack:
+        home = Home(cluster, tmp_path, stack, "external", is_managed=False)
+        home.start_work("abandoned")
+        if is_during_cut:
+            home.cut_power()
+        home.delete_pid()
+        home.stop_watchdog()
+        home.wait_for_guard()
+        home.start_process(*home.command, "watchdog")
+        wait_until(lambda: not home.find_guard())
+        home.cut_power()
+        home.restore_power()
+        assert wait_until(home.get_engine_state) == "running"
+
+
 @expect_failure("K2375: a silent panel is a cut")
 def test_engine_runs_after_a_clean_stop_of_the_home_and_its_panel(cluster, tmp_path):
     with contextlib.ExitStack() as stack:

@@ -144,8 +144,6 @@ async def _enforce_lease(config: NodeConfig) -> AsyncIterator[list[EngineRecord]
     runtime, directory = Runtime(read_lease_clock), config.state_directory
     engines = [create_engine(config, engine, runtime) for engine in config.engines]
     owner_engines = [engine for engine in engines if isinstance(engine, ExternalEngine)]
-    for engine in owner_engines:
-        engine.adopt_recorded_process()
     enforcer = Enforcer(
         config,
         runtime,
@@ -172,7 +170,7 @@ def _map_owner_records(config: NodeConfig) -> list[EngineRecord]:
 
 def _may_stay_stopped(record: EngineRecord, now: float) -> bool:
     has_work = record.phase == Phase.SUSPENDED or record.may_have_work(now)
-    return has_work and not record.process_error
+    return has_work and find_recorded_process(record) is not None
 
 
 def _release_engine(record: EngineRecord) -> None:

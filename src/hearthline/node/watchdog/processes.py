@@ -53,9 +53,8 @@ class EngineProcess:
             if process is not self.process or record.ready_at != self._seen_ready_at:
                 self._inspect_process(process)
         except (ConfigError, OSError, psutil.Error) as error:
-            self.process, record.process_error = None, encode_error(str(error))
-            self._timer.cancel()
-            return None
+            record.process_error = encode_error(str(error))
+            return self._keep_recorded_process()
         if process is not self.process:
             self.process, self._found_at = process, self._runtime.get_time()
         self._detect_suspension(process)
@@ -106,6 +105,12 @@ class EngineProcess:
             self._timer.release()
         else:
             self._timer.cancel()
+
+    def _keep_recorded_process(self) -> int | None:
+        """Return the process to go on signalling after its identification has failed, if any."""
+        self.process = None
+        self._timer.cancel()
+        return None
 
     def _identify_process(self) -> psutil.Process:
         """Return the engine, as the same object while it lives, or raise `ConfigError`."""
@@ -158,22 +163,24 @@ class ExternalEngine(EngineProcess):
         self._resolve_task = None if self._addresses else runtime.spawn_task(self._resolve_host())
         self._stale_id = self._read_process_id()
 
-    def adopt_recorded_process(self) -> None:
-        """Take over the process that the last watchdog had, without identifying it again.
-
-        That could fail now, as after the deletion of `pid_path`.
-        """
-        if not self.record.process_error and (process := find_recorded_process(self.record)):
-            with contextlib.suppress(OSError, psutil.Error):
-                super()._inspect_process(process)
-                self.process, self._found_at = process, self._runtime.get_time()
-                if self._resolve_task:  # Its end would have the process identified again.
-                    self._resolve_task.cancel()
-
     def close(self, *, is_record_current: bool) -> None:
         if self._resolve_task:
             self._resolve_task.cancel()
         super().close(is_record_current=is_record_current)
+
+    def _keep_recorded_process(self) -> int | None:
+        """Keep the work that the engine already has under the lease. The error stops new work."""
+        if not (process := find_recorded_process(self.record)):
+            return super()._keep_recorded_process()
+        if process != self.process:
+            try:
+                super()._inspect_process(process)
+            except (OSError, psutil.Error):
+                return super()._keep_recorded_process()
+            self.process, self._found_at = process, self._runtime.get_time()
+        self._seen_ready_at = -1.0  # The next check inspects the process again.
+        self._detect_suspension(process)
+        return process.pid
 
     def _identify_process(self) -> psutil.Process:
         process_id = self._read_process_id()
