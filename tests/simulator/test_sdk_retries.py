@@ -8,6 +8,7 @@ import pytest
 
 from hearthline.protocol.errors import RequestError
 from hearthline.router import failures
+from hearthline.router.api.responses.endpoints import ResponsesEndpoints
 from hearthline.router.forwarding.remote import RemoteHandle
 from hearthline.router.lookup.reader import RequestReader
 from hearthline.testbed.simulator.scheduler import ProcessState
@@ -140,6 +141,27 @@ def test_retry_does_not_get_a_turn_whose_id_an_error_has_disclosed(monkeypatch, 
         assert (await start_turn(client, ENTRY_ROUTER, headers=RETRY_HEADERS)).body[
             "id"
         ] != first_id
+
+    client.run(run_steps)
+
+
+@pytest.mark.parametrize(
+    "is_fetched",
+    [True, pytest.param(False, marks=expect_failure("K2395: the error's call could not write"))],
+)
+def test_retry_does_not_get_a_turn_that_was_disclosed_in_an_outage(monkeypatch, is_fetched):
+    client = Client()
+
+    async def run_steps():
+        error = RequestError(failures.METRO_UNAVAILABLE)
+        monkeypatch.setattr(RemoteHandle, "wait_for_outcome", AsyncMock(side_effect=error))
+        monkeypatch.setattr(ResponsesEndpoints, "_close_call", AsyncMock())
+        first_id = (await start_turn(client, ENTRY_ROUTER)).body["error"]["request_id"]
+        monkeypatch.undo()
+        if is_fetched:
+            assert await client.call("GET", f"responses/{first_id}?wait=30") == 200
+        retry = await start_turn(client, ENTRY_ROUTER, headers=RETRY_HEADERS)
+        assert retry.body["id"] != first_id
 
     client.run(run_steps)
 

@@ -156,7 +156,7 @@ class ConversationAccess:
                 while True:
                     try:
                         document = await self.settle_turn(
-                            response_id, expects_pending=is_required, closes_call=is_own_call
+                            response_id, expects_pending=is_required, closes_call=True
                         )
                     except RequestError as error:
                         failure = error.failure
