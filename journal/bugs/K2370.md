@@ -8,7 +8,7 @@
 
 **Cause:** The guard identified the engine anew, and took a failure for its exit.
 
-**Fix:** The guard adopts the process that the record names. Only that process's exit ends the guard early.
+**Fix:** The guard keeps the process that the record names, as the watchdog does since [K2390](K2390.md). Only that process's exit ends the guard early.
 
 **Test:** `tests/node/test_exits.py::test_engine_state_after_exits`, in the rows with `delete_pid`
 
