@@ -8,6 +8,7 @@ import pytest
 
 from hearthline.protocol.errors import RequestError
 from hearthline.router import failures
+from hearthline.router.api.conversations.store import DocumentStore
 from hearthline.router.api.responses.endpoints import ResponsesEndpoints
 from hearthline.router.forwarding.remote import RemoteHandle
 from hearthline.router.lookup.reader import RequestReader
@@ -219,5 +220,23 @@ def test_no_two_calls_get_one_turn(seed):
         router.resume()
         response_ids = [each.body["id"] for each in await calls if each.status == 200]
         assert len(response_ids) == len(set(response_ids)) > 1
+
+    client.run(run_steps)
+
+
+@expect_failure("K2396: the list must first write that the turn has been seen")
+def test_items_are_listed_after_a_crash_while_the_store_refuses_writes(monkeypatch):
+    client = Client()
+
+    async def run_steps():
+        call = start_turn(client, METRO_ROUTERS[0])
+        await asyncio.sleep(1)
+        client.cluster.routers[METRO_ROUTERS[0]].kill()
+        await call
+        await asyncio.sleep(30)
+        refuse_write = AsyncMock(side_effect=RequestError(failures.ARCHIVE_UNAVAILABLE))
+        monkeypatch.setattr(DocumentStore, "update_document", refuse_write)
+        reply = await client.fleet.call(ENTRY_ROUTER, "GET", f"{client.path}/items")
+        assert reply.status == 200
 
     client.run(run_steps)
