@@ -89,6 +89,8 @@ or with a suffix on each purpose in `Scheduler.create_rng`, found two bugs that 
 After the fixes to 0.9.0, eight other suffixes ran nine of those tests. Seven passed with all eight. The deadline test of flex reservations failed with one, and the three seeds that expose a write by an ended session missed it with four.
 A search of further seeds found nothing in 11 minutes once adoptions were quicker, so that test now delays them. Of twelve seeds of the overload, two served under 99% of the requests within a share, one kept only 91.7% of the peak goodput, and one had busy replies of 583 ms at p99.
 
+On real processes, the test of a quarantine's release failed once, because placement preferred the two other idle homes for 60 s. Eight more runs took 15 to 56 s. It now cuts their power, and 24 runs took 8 to 11 s.
+
 On real processes, a comparison of two replicas failed in 2 of 22 runs. The first guess was that a refused snapshot always makes the voters restart etcd, and the test was made to wait for that.
 In fact the helper `wait_for_voters` checked one replica after another, and returned while the first was restarting. It now needs all to vote at once, and the test has its original assertion.
 

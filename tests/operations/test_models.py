@@ -1,6 +1,7 @@
 """The model catalogue and the audits of homes, on a running cluster."""
 
 import asyncio
+import contextlib
 import json
 
 import openai
@@ -27,7 +28,7 @@ from tests.support.scripted_engine import STREAM_HEAD, Script, build_stream, ser
 from tests.support.sdk import expect_error
 from tests.support.waiting import wait_until
 
-HOME = "local-node-0"
+HOME, *OTHER_HOMES = (f"local-node-{index}" for index in range(3))
 CANARY_PROMPT = "Write about tides."
 HONEST_TEXT = "0123456789ab.0 "
 IMAGE = {"type": "image_url", "image_url": {"url": "data:image/png;base64,AAAA"}}
@@ -68,6 +69,11 @@ def complete_chat(client, model=MODEL, messages=MESSAGES, **fields):
         model=model, messages=messages, max_tokens=2, extra_body=fields
     )
     return completion.choices[0].message.content
+
+
+def try_chat(client):
+    with contextlib.suppress(openai.RateLimitError):
+        return complete_chat(client)
 
 
 def test_catalogue_decides_what_is_listed_and_what_a_request_may_need(cluster):
@@ -136,8 +142,12 @@ def test_bad_home_is_quarantined_before_its_first_customer_until_it_is_released(
     assert read_metrics(cluster.description.routers[1])["hearthline_quarantined_homes",] == 1
     set_answer(engine, HONEST_TEXT)
     administer_cluster(cluster, "home", "release", HOME)
-    for client in clients:
-        wait_until(lambda client=client: complete_chat(client) == HONEST_TEXT)
+    with contextlib.ExitStack() as stack:
+        for node_id in OTHER_HOMES:  # Placement may prefer them for any length of time.
+            cluster.set_power(node_id, 0)
+            stack.callback(cluster.set_power, node_id, 1000)
+        for client in clients:
+            wait_until(lambda client=client: try_chat(client) == HONEST_TEXT)
 
 
 def test_recorded_canaries_hold_each_variant_of_the_trusted_engines_answer(tmp_path):
