@@ -7,6 +7,7 @@ import ssl
 
 import aiohttp
 import pytest
+from msgspec.structs import replace
 
 from hearthline.config import ConfigError
 from hearthline.protocol.link import Identity, Role
@@ -15,7 +16,8 @@ from hearthline.protocol.pki.credentials import AUTHORITY_FILE, CREDENTIAL_FILE
 from hearthline.replica import operations
 from hearthline.replica.credentials import issue_journal_credentials
 from hearthline.replica.server import serve_replica
-from hearthline.store.etcd import compaction
+from hearthline.store.etcd import compaction, maintenance
+from hearthline.store.etcd import store as etcd_store
 from hearthline.store.etcd.codec import Header
 from hearthline.store.etcd.maintenance import MemberStatus
 from hearthline.store.interface import StoreFullError, Transaction
@@ -113,6 +115,37 @@ async def test_space_alarm_is_cleared_by_reclaiming_history(group, store):
 
     assert (await wait_for_result(write_after_reclaim)).is_applied
     assert (await store.get_status()).used_bytes < 1 << 20
+
+
+async def test_brief_peak_of_the_size_does_not_fill_the_quota(group, monkeypatch):
+    fetch_status, reported_bytes, quota_bytes = maintenance.fetch_status, 0, 1 << 20
+
+    async def fetch_changed_status(endpoint):
+        status = await fetch_status(endpoint)
+        return status and replace(status, db_size_in_use=reported_bytes)
+
+    async def is_put_refused():
+        await wait_for_result(store.get_status)
+        try:
+            await store.transact(Transaction(puts=[(b"key", b"")]))
+        except StoreFullError:
+            return True
+
+    monkeypatch.setattr(maintenance, "fetch_status", fetch_changed_status)
+    monkeypatch.setattr(etcd_store, "_MAX_SIZE_PEAK_S", 3600)
+    store = await group.open_store(quota_bytes)
+    try:
+        reported_bytes = quota_bytes + 1
+        assert not await is_put_refused()
+        reported_bytes = 2 * quota_bytes
+        assert await is_put_refused()
+        reported_bytes = quota_bytes + 1
+        monkeypatch.setattr(etcd_store, "_MAX_SIZE_PEAK_S", 0.2)
+        await wait_for_result(is_put_refused)
+        reported_bytes = quota_bytes - 1
+        assert not await is_put_refused()
+    finally:
+        await store.close()
 
 
 @pytest.mark.parametrize(("duration_s", "expected_count"), [(0, 2), (0.6, 1)])

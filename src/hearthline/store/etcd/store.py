@@ -54,6 +54,8 @@ _BULK_PROCESSING_S = 0.2
 _REFUSAL_BACKOFF_S = 0.05
 _LATENCY_SMOOTHING = 0.1
 _LATENCY_MARGIN = 3
+_MAX_SIZE_PEAK_S = 3.0
+"""A compaction copies pages, and etcd counts both copies as in use for its next two commits."""
 _BARRIER = Transaction(max_delay_s=LOOKUP_DELAY_S)
 
 _Tries = dict[asyncio.Future[bytes], tuple[Endpoint, float]]
@@ -106,8 +108,10 @@ class EtcdStore:
         self._latency_s = 0.0
         self._stalled_at = math.inf
         """When a try first timed out since the last answer."""
-        self._used_bytes = self._raft_term = 0
+        self._raft_term = 0
+        self._is_full = False
         """Both as of the latest status."""
+        self._quota_reached_at = math.inf
         self._compactor = Compactor(self, quota_bytes)
         self._runtime.spawn_task(restart_on_error(self._poll_status))
         self._runtime.spawn_task(restart_on_error(lambda: witness.run(self, urls)))
@@ -121,7 +125,7 @@ class EtcdStore:
             except StoreUnavailableError as failure:
                 return create_failed_future(failure.with_traceback(None))
         # etcd's own quota is only a backstop: it limits the file, which needs a rewrite to shrink.
-        if transaction.needs_quota and self._used_bytes >= self._quota_bytes:
+        if transaction.needs_quota and self._is_full:
             error = StoreFullError(f"the quota of {self._quota_bytes} bytes is used up")
             return create_failed_future(error)
         return self._scheduler.submit(transaction)
@@ -393,8 +397,17 @@ class EtcdStore:
         status = await maintenance.fetch_status(endpoint)
         if not status or not status.leader or status.is_learner:
             return None
-        self._used_bytes, self._raft_term = status.db_size_in_use, status.raft_term
+        self._raft_term = status.raft_term
+        self._record_size(status.db_size_in_use)
         return status
+
+    def _record_size(self, used_bytes: int) -> None:
+        """Decide whether the quota is used up. A compaction's peak at most doubles the size."""
+        now = self._loop.time()
+        is_above = used_bytes >= self._quota_bytes
+        self._quota_reached_at = min(self._quota_reached_at, now) if is_above else math.inf
+        is_lasting = now - self._quota_reached_at >= _MAX_SIZE_PEAK_S
+        self._is_full = is_lasting or used_bytes >= 2 * self._quota_bytes
 
 
 def _has_large_value(batch: list[Transaction]) -> bool:
