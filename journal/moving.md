@@ -73,7 +73,7 @@ A request that fails with two crashes within its first 32 tokens explains both. 
 A third crash at a varying point on one home counts against the tenant, but the request waits for another home, if one exists.
 The second refusal comes, if possible, from a home that has completed a request and has refused none since.
 
-A request avoids a home that has lost one of its attempts, for 10 s. If that home then reports a second crash, the request waits for another
+A request avoids a home that has lost one of its attempts, for 10 s, or for 1 s after a single loss of its link or agent. If that home then reports a second crash, the request waits for another
 home, whose word decides. It waits for one without power only if that crash came within 32 tokens, and only until each of the home's crashed GPUs has completed a request since the first. The router sends a control request for that.
 It never returns to that home while another is usable.
 The last attempt of a request that one home alone has failed or lost repeatedly also waits for another, even one without power. A refusal that cannot fail the request excludes its home for 10 s, and a repeat of it is no started attempt.

@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from hearthline.node.scheduling.ledger import SlotLedger
-from hearthline.protocol.messages import StopReason
+from hearthline.protocol.messages import Grant, StopReason
 from hearthline.testbed.outcomes import get_last_call, get_status
 from hearthline.testbed.scenario import GpuClass, Metro
 from tests.support.background_requests import create_uniform_metro
@@ -236,6 +236,29 @@ def test_crashed_home_is_not_avoided_in_favour_of_a_drained_one(monkeypatch):
         record = await submit_request(cluster, router_id, 200, is_background=True)
         assert (await make_call(cluster, record, "fetch", router_id, 60)).result == "completed"
 
+    run_requests(cluster, [], run_script)
+
+
+def test_request_returns_to_a_restarted_agent_while_the_other_home_takes_no_work():
+    """K2460."""
+    cluster = create_cluster(metros=(Metro(METRO, nodes=2, routers=1),))
+    (router_id,), (drained_id, node_id) = cluster.routers, cluster.homes
+    grant_times = []
+
+    def record_grant(_, message):
+        if isinstance(message, Grant):
+            grant_times.append(cluster.runtime.get_time())
+
+    async def run_script():
+        cluster.routers[router_id].router.fleet.set_withheld(drained_id, "test", True)
+        record = await submit_request(cluster, router_id, 200, is_background=True)
+        await asyncio.sleep(1)
+        await cluster.kill("agent", node_id)
+        await cluster.restart("agent", node_id, "intact")
+        assert (await make_call(cluster, record, "fetch", router_id, 60)).result == "completed"
+        assert grant_times[1] - grant_times[0] < 5
+
+    cluster.fabric.observers.append(record_grant)
     run_requests(cluster, [], run_script)
 
 

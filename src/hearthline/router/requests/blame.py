@@ -43,6 +43,13 @@ _NODE_FAULTS = frozenset(
 _AVOIDED_CAUSES = _NODE_FAULTS | {LossCause.LINK_CLOSED, LossCause.SUPERSEDED, LossCause.UNKNOWN}
 
 
+def has_only_single_outages(record: Record) -> bool:
+    """Return whether no node has failed an attempt of `record`, and none has lost two."""
+    losses = [lost for lost in record.abandoned_attempts if lost.cause in _AVOIDED_CAUSES]
+    has_fault = any(lost.cause in _NODE_FAULTS for lost in losses)
+    return not has_fault and len({lost.node_id for lost in losses}) == len(losses)
+
+
 class Blame:
     """Keeps the reputations of homes and the crash counts of tenants, and steers retries."""
 

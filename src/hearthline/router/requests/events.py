@@ -71,6 +71,9 @@ class Offered(_Value, frozen=True):
 class SearchNarrowed(_Value, frozen=True):
     """The search avoids nodes that could take the request."""
 
+    is_brief: bool = False
+    """Whether each of them has only lost its link or its agent, and only once."""
+
 
 class LinkMissing(_Value, frozen=True):
     """`SendAdopt` has found no link to the record's node."""

@@ -11,6 +11,7 @@ from hearthline.router.placement.demand import Demand
 from hearthline.router.placement.reservations import Reservation
 from hearthline.router.placement.search import Cancellable
 from hearthline.router.requests import events
+from hearthline.router.requests.blame import has_only_single_outages
 from hearthline.router.requests.context import RequestContext, contain_errors
 from hearthline.router.requests.first_grant import (
     explain_missing_offer,
@@ -97,7 +98,8 @@ class SearchEffects:
             demand, state.record, wall_offset_s, has_waited=has_waited
         )
         if avoided_ids or (demand.excluded_node_ids and not retries.refusal):
-            self.context.handle_event(events.SearchNarrowed())
+            is_brief = not demand.excluded_node_ids and has_only_single_outages(state.record)
+            self.context.handle_event(events.SearchNarrowed(is_brief))
         return dataclasses.replace(
             demand,
             deadline_at=math.inf if has_run(state.record) else demand.deadline_at,

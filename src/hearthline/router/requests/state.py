@@ -59,6 +59,8 @@ _UNREAD_TIMEOUT_S = 60.0
 """How much longer than others a blocking flex request waits for an owner that is only cut off."""
 _AVOIDANCE_TIMEOUT_S = 10.0
 """A search that avoids nodes starts again after this time, since the others may stay full."""
+_BRIEF_AVOIDANCE_TIMEOUT_S = 1.0
+"""The same for `SearchNarrowed.is_brief`. New requests take such a node's slots meanwhile."""
 _REJECTION_TIMEOUT_S = 0.5
 """How long a router that stalled during a grant waits for the node to reject it."""
 
@@ -578,7 +580,8 @@ def _wait_for_node(state: RequestState, now: float) -> Effects:
 
 
 def _limit_avoidance(state: RequestState, event: events.SearchNarrowed, now: float) -> Effects:
-    state.search_timeout_at = now + _AVOIDANCE_TIMEOUT_S
+    timeout_s = _BRIEF_AVOIDANCE_TIMEOUT_S if event.is_brief else _AVOIDANCE_TIMEOUT_S
+    state.search_timeout_at = now + timeout_s
     return ()
 
 
