@@ -10,6 +10,7 @@ from hearthline.archive.archive import Archive
 from hearthline.archive.log import Log
 from hearthline.claims.sweep import MIN_ARCHIVED_AGE_S
 from hearthline.router.claims import maintenance
+from hearthline.router.claims.copies import ClaimCopies
 from hearthline.router.claims.creation import NewClaim
 from hearthline.store import keys
 from hearthline.testbed.scenario import Journal
@@ -65,6 +66,13 @@ def test_one_of_three_adopted_requests_gets_the_key():
     fleet.run(repeat_requests)
 
 
+@pytest.fixture
+def without_catch_up(monkeypatch):
+    """Keep recovered voters in the state that precedes their catch-up."""
+    monkeypatch.setattr(ClaimCopies, "_follow_logs", AsyncMock())
+
+
+@pytest.mark.usefixtures("without_catch_up")
 @pytest.mark.parametrize("cause", ["recoveries", "change of voters"])
 def test_adopted_repeat_does_not_block_the_request_that_has_won(cause):
     fleet = Fleet(3, None if cause == "recoveries" else 0)
@@ -84,6 +92,7 @@ def test_adopted_repeat_does_not_block_the_request_that_has_won(cause):
     fleet.run(repeat_requests)
 
 
+@pytest.mark.usefixtures("without_catch_up")
 def test_recovery_does_not_restore_the_claims_of_refused_requests():
     fleet = Fleet(3)
 

@@ -21,7 +21,7 @@ from hearthline.testbed.scenario import Journal
 from tests.support.expected_failures import check_setup, expect_failure
 from tests.support.journal_simulation import call_router
 from tests.support.simulation.forwarding import create_requests, set_routing, submit_once
-from tests.support.simulation.keys import REQUESTS, Fleet, keep_requests_in
+from tests.support.simulation.keys import NAMES, REQUESTS, Fleet, keep_requests_in
 from tests.support.sweep.fleet import ENTRY_ROUTER
 from tests.support.sweep.fleet import Fleet as HttpFleet
 
@@ -285,6 +285,56 @@ def test_copies_continue_after_a_restart_of_the_metro_that_owes_them():
         await asyncio.sleep(30)
         await fleet.kill("east")
         await fleet.set_weights(lost_metros=("east",), east=0.0, north=1.0)
+        assert set(await fleet.submit(metro="north")) == {"request_expired"}
+
+    fleet.run(run_steps)
+
+
+def lose_metros_in_turn(metro_count, restored_metros, lost_metros):
+    """Return the results of repeats, after east's requests are lost with `lost_metros`."""
+    fleet, results = Fleet(metro_count), []
+
+    async def run_steps():
+        await fleet.send_all_to("east")
+        await fleet.submit_new()
+        for metro in restored_metros:
+            await fleet.restore(metro, {})
+        for metro in lost_metros:
+            await fleet.kill(metro)
+        weights = {metro: float(metro not in lost_metros) for metro in fleet.names}
+        await fleet.set_weights(lost_metros=lost_metros, **weights)
+        results.extend(await fleet.submit(metro=fleet.names[-1]))
+
+    fleet.run(run_steps)
+    return set(results)
+
+
+@pytest.mark.parametrize("metro_count", [2, 3, 5])
+def test_voters_that_have_lost_their_journals_catch_up(metro_count):
+    """K640."""
+    assert lose_metros_in_turn(metro_count, NAMES[1:metro_count], ("east",)) == {"request_expired"}
+
+
+@expect_failure("K640: only the lost metros had the claim")
+def test_key_does_not_run_again_after_the_loss_of_all_its_voters():
+    assert lose_metros_in_turn(4, (), NAMES[:3]) == {"request_expired"}
+
+
+def test_recovered_voter_catches_up_with_a_metro_that_was_down_at_first():
+    fleet = Fleet(3)
+
+    async def run_steps():
+        await fleet.send_all_to("east")
+        await fleet.submit_new()
+        await asyncio.sleep(5)
+        await fleet.kill("east")
+        for metro in ("north", "west"):
+            await fleet.restore(metro, {})
+        await asyncio.sleep(100)
+        fleet.cluster.routers["east-router-0"].start()
+        await asyncio.sleep(30)
+        await fleet.kill("east")
+        await fleet.set_weights(lost_metros=("east",), east=0.0, north=1.0, west=1.0)
         assert set(await fleet.submit(metro="north")) == {"request_expired"}
 
     fleet.run(run_steps)

@@ -71,7 +71,7 @@ CLAIM_STATE = PREFIX + b"claim-state"
 """One key: the `TableState` of the claims."""
 
 CLAIM_COPIES = PREFIX + b"claim-copies"
-"""One key: the `CopyPosition` up to which the only other metro has this one's claims."""
+"""One key: the `CopyPosition` up to which this metro has the claims of the others' requests."""
 
 CONVERSATION_COPY = PREFIX + b"conversation/"
 """The turns of an active conversation, by its root's request ID. See `conversations.py`."""

@@ -102,7 +102,7 @@ class Ingress:
         elections = AdoptionElections(runtime, self.claims, self._voting)
         requests.repeat_election = elections.start_election
         self._claim_copies = ClaimCopies(
-            metro, storage.store, storage.objects, self.claims, peers, metros
+            metro, runtime, membership, storage.store, storage.objects, self.claims, peers, metros
         )
         self._claim_maintenance = ClaimMaintenance(
             metro,
