@@ -1,6 +1,7 @@
 """A key runs once with a standby metro, and whatever a metro that is not its voter does."""
 
 import asyncio
+import random
 from unittest.mock import AsyncMock
 
 import pytest
@@ -18,7 +19,7 @@ from hearthline.router.claims.voting import KeyAddress, Voting
 from hearthline.store import keys
 from hearthline.testbed.fake_engine.config import MODEL
 from hearthline.testbed.scenario import Journal
-from tests.support.expected_failures import check_setup, expect_failure
+from tests.support.expected_failures import check_setup, expect_failure, expect_failure_if
 from tests.support.journal_simulation import call_router
 from tests.support.simulation.forwarding import create_requests, set_routing, submit_once
 from tests.support.simulation.keys import NAMES, REQUESTS, Fleet, keep_requests_in
@@ -142,13 +143,16 @@ def test_forged_version_delays_no_change_of_voters():
     fleet.run(run_steps)
 
 
-@expect_failure("K810: a metro cannot tell a forged set from that of a table which it has missed")
-def test_set_that_is_forged_during_a_change_of_the_table_fails_no_key():
+@expect_failure_if(
+    "has_absent_metro", "K810: a metro cannot tell a forged set from that of a new metro's start"
+)
+def test_set_that_is_forged_during_a_change_of_the_table_fails_no_key(has_absent_metro):
     fleet = Fleet(3)
 
     async def run_steps():
         await fleet.submit_new(REQUESTS[2:])  # A set without claims would be dropped at once.
-        routing = Routing(1, dict.fromkeys(fleet.names, 2.0))
+        absent_weights = {"absent": 0.0} if has_absent_metro else {}
+        routing = Routing(1, dict.fromkeys(fleet.names, 2.0) | absent_weights)
         change = asyncio.create_task(set_routing(fleet.cluster, routing))
         sets = {98: HomeSet(("north",)), 99: HomeSet(tuple(sorted(fleet.names)))}
         while not change.done():
@@ -159,6 +163,28 @@ def test_set_that_is_forged_during_a_change_of_the_table_fails_no_key():
         await asyncio.sleep(10)
         await fleet.kill("north")
         await fleet.submit_new(REQUESTS[:2])
+
+    fleet.run(run_steps)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_metros_agree_on_the_voters_after_random_tables_and_outages(seed):
+    fleet, rng = Fleet(5, listed_count=3, seed=seed), random.Random(seed)
+
+    async def run_steps():
+        await fleet.submit_new(REQUESTS[:2])
+        for _ in range(8):
+            router_id = f"{rng.choice(fleet.names[1:])}-router-0"
+            await fleet.cluster.kill("router", router_id)
+            for _ in range(rng.randint(1, 2)):
+                names = ["east", *rng.sample(fleet.names[1:], rng.randint(1, 4))]
+                await set_routing(fleet.cluster, Routing(1, dict.fromkeys(names, 1.0)))
+                await asyncio.sleep(rng.choice([0, 0.3, 3]))
+            fleet.cluster.routers[router_id].start()
+            await asyncio.sleep(rng.choice([0, 4]))
+        await asyncio.sleep(15)
+        assert len(fleet.get_homes().sets) > 2
+        assert all(fleet.get_homes(metro).sets == fleet.get_homes().sets for metro in fleet.names)
 
     fleet.run(run_steps)
 

@@ -106,12 +106,17 @@ class KeyHomes(Stored, frozen=True):
                 unsettled.update(home_set.metros)  # No other metro can stand in for them.
         return sorted(unsettled)
 
+    def is_final_for(self, routing: Routing) -> bool:
+        """Return whether this follows `routing`, and no correct metro can add a set for that."""
+        is_applied = bool(self.sets) and self.routing_version == routing.version
+        return is_applied and routing.weights.keys() <= self.first_cluster_ids.keys()
+
     def keep_permanent_fields(self, known: "KeyHomes", routing: Routing | None) -> "KeyHomes":
         """Undo the changes since `known` that no correct metro makes.
 
         Another salt would hide every stored claim, and a metro without a journal does not vote.
-        Only `settle_metro` drops a set. Once every metro of the signed `routing` has a journal, and
-        `known` follows that table, no metro adds one.
+        Only `settle_metro` drops a set, and no metro adds one to a value that is final for the
+        signed `routing`.
         """
         sets = self.sets | known.sets
         independent = {*self.independent_metros, *known.independent_metros}
@@ -120,12 +125,7 @@ class KeyHomes(Stored, frozen=True):
             salt=known.salt,
             first_cluster_ids=self.first_cluster_ids | known.first_cluster_ids,
         )
-        if (
-            routing
-            and known.sets
-            and known.routing_version == routing.version
-            and routing.weights.keys() <= known.first_cluster_ids.keys()
-        ):
+        if routing and known.is_final_for(routing):
             sets = {version: each for version, each in sets.items() if version <= known.version}
             independent &= {*known.independent_metros, *known.first_cluster_ids}
             homes = replace(homes, metros=known.metros)

@@ -13,6 +13,7 @@ from hearthline.journal.clock import decode_reading
 from hearthline.journal.requests import ClaimWrite
 from hearthline.journal.state import JournalState
 from hearthline.objects.interface import ObjectStore
+from hearthline.registry.routing import Routing
 from hearthline.storage_errors import StorageError
 from hearthline.store import keys
 from hearthline.store.corruption import decode_entry
@@ -51,6 +52,19 @@ class TableState(Stored, frozen=True):
     """Whether `settled_journal_s` allows for requests that are still running."""
     settled_version: int = 0
     """The latest version of `homes` that was settled before the next one arrived."""
+    final_routing_version: int = 0
+    """The latest forwarding table for which `homes` was final, without independent metros."""
+
+    def predict_homes(self, routing: Routing | None) -> KeyHomes:
+        """Return `homes` after `routing`, if every correct metro computes the same for that.
+
+        Otherwise return `homes`: the others may have added sets that this metro cannot check.
+        """
+        homes, version = self.homes, self.final_routing_version
+        if routing and homes.routing_version == version == routing.version - 1:
+            predicted = homes.apply_routing(routing, ())
+            return predicted if version and predicted.is_final_for(routing) else homes
+        return homes
 
     def get_settled_version(self, time_s: float) -> int:
         """Return a version from before which this journal has no claim at journal time `time_s`."""

@@ -151,6 +151,9 @@ class ClaimMaintenance:
             )
         else:
             updated = replace(await self._remove_run_margin(state, time_s), homes=homes)
+        routing = self._get_routing()
+        if routing and homes.is_final_for(routing) and not homes.independent_metros:
+            updated = replace(updated, final_routing_version=routing.version)
         if updated != state:
             result = await self._write_state(updated, result)
             state = self._table.state
@@ -199,7 +202,7 @@ class ClaimMaintenance:
                 return None
             homes = replace(stored, routing_version=0)
         if state:
-            homes = homes.keep_permanent_fields(state.homes, routing)
+            homes = homes.keep_permanent_fields(state.predict_homes(routing), routing)
             homes = keep_signed_settlements(homes, state.homes, registry)
         homes = homes.register_journal(self._metro, cluster_id)
         homes = homes.apply_routing(routing, [self._metro, *self._list_known_metros()])
