@@ -65,9 +65,20 @@ The same benchmark deletes 20,000 files of one tenant, 256 at a time and without
 | Checks in the order of their due times, 64 at once | 0.7, 316, 416 s | 324 s; some remained after 600 s |
 | Stored data first, 160 at once, and one listing for a tenant's parts | 0.7, 81, 110 s | 35, 65, 119 s |
 | A failed delete asks for a check at once, and a failed item is repeated at once | 0.7, 13, 19 s | 34, 65, 66 s |
+| One pass for all stored data, which precedes every other check; five tries; 192 at once | 0.7, 14, 22 s | 41, 46, 47 s |
 
-An expired file takes three calls until its data is gone, and eight more afterwards. So 160 open calls give about 500 files a second. The cleaner has those slots to itself, and pauses while the router lags.
+An expired file takes three calls until its data is gone, and eight more afterwards. So 192 open calls give about 600 files a second. The cleaner has those slots to itself, and pauses while the router lags.
 It used to share 32 with each tenant's calls, which the first row leaves out.
+
+A pass of 15 s took only half of the files, and the second pass repeated the listings and waited for its own slowest calls. Twelve seeds of the store's faults gave these longest times for the expired files:
+
+| Version | Longest | Another tenant's file that expires meanwhile |
+|---|---|---|
+| Passes of 15 s, in four seeds | 67 to 76 s | Up to 61 s |
+| One pass, with 160 open calls | 51 to 58 s | Up to 68 s |
+| One pass, with 192 | 44 to 52 s, and once 59 s | Up to 62 s |
+
+With three tries, one or two files were left for the next pass in half of the seeds. Only the checks of stored data get the longer timeout, since a pass of the others would delay the next delete as long.
 
 ## Freeing space
 

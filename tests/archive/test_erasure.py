@@ -64,6 +64,11 @@ def test_erasure_of_many_files_precedes_the_cleaners_other_checks(is_expiry, max
     assert max(measure_file_erasure(3000, 0.02, is_expiry=is_expiry)) < max_delay_s
 
 
+def test_data_of_20000_expired_files_is_erased_within_a_minute():
+    """K2231."""
+    assert max(measure_file_erasure(20_000, 0.02, is_expiry=True)) < 60
+
+
 @pytest.mark.parametrize("seed", range(20))
 async def test_erasures_in_any_order_keep_the_other_records_and_free_the_space(seed):
     rng, archive = random.Random(seed), Archive(objects := MemoryObjectStore(), "denver")

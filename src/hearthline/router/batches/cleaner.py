@@ -17,10 +17,13 @@ from hearthline.storage_errors import DamagedDataError
 
 _INTERVAL_S = 5.0
 _PASS_TIMEOUT_S = 15.0
-_CONCURRENCY = 160
+_STORED_DATA_TIMEOUT_S = 35.0
+"""One pass covers a tenant's 20,000 files, because a second would repeat all their listings."""
+_MIN_OTHER_CHECKS_TIMEOUT_S = 1.0
+_CONCURRENCY = 192
 _VIEW_CONCURRENCY = _CONCURRENCY // 3
 """A view makes three listings at once."""
-_MAX_TRY_COUNT = 3
+_MAX_TRY_COUNT = 5
 _MAX_LISTED_CHECK_COUNT = 100_000
 _FIRST_RECHECK_S = 30.0
 _RECHECK_FACTOR = 4
@@ -54,6 +57,7 @@ class BatchCleaner:
 
     async def run_checks(self) -> None:
         """Run the checks of stored data first, because most others only repeat an erasure."""
+        get_time = asyncio.get_running_loop().time
         checks = await self._store.list_due_checks(_MAX_LISTED_CHECK_COUNT)
         views: dict[str, _TenantView] = {}
 
@@ -64,23 +68,24 @@ class BatchCleaner:
             if await self._run_check(check, views[check.tenant]):
                 await self._store.delete_check(check)
 
-        def rank_check(check: Check) -> tuple[bool, bool]:
-            view = views[check.tenant]
-            return check.key not in view.file_keys, check.key not in view.part_paths
-
         run_items = functools.partial(process_items, max_try_count=_MAX_TRY_COUNT)
         tenants = dict.fromkeys(each.tenant for each in checks)
         await run_items(
             tenants, read_view, concurrency=_VIEW_CONCURRENCY, timeout_s=_PASS_TIMEOUT_S
         )
-        await run_items(
-            sorted((each for each in checks if each.tenant in views), key=rank_check),
-            run_check,
-            get_tenant=lambda each: each.tenant,
-            concurrency=_CONCURRENCY,
-            timeout_s=_PASS_TIMEOUT_S,
+        data_checks, other_checks, started_at = list[Check](), list[Check](), get_time()
+        for check in checks:
+            if view := views.get(check.tenant):
+                is_stored = check.key in view.file_keys or check.key in view.part_paths
+                (data_checks if is_stored else other_checks).append(check)
+        data_checks.sort(key=lambda each: each.key not in views[each.tenant].file_keys)
+        run_items = functools.partial(
+            run_items, get_tenant=lambda each: each.tenant, concurrency=_CONCURRENCY
         )
+        await run_items(data_checks, run_check, timeout_s=_STORED_DATA_TIMEOUT_S)
         await self._erase_removed_files(views)
+        timeout_s = max(_MIN_OTHER_CHECKS_TIMEOUT_S, started_at + _PASS_TIMEOUT_S - get_time())
+        await run_items(other_checks, run_check, timeout_s=timeout_s)
 
     async def _erase_removed_files(self, views: Mapping[str, _TenantView]) -> None:
         """Delete the listed parts of the files whose records this pass has deleted.
