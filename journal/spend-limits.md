@@ -32,7 +32,7 @@ Admission knows neither an answer's length nor whether its client will stay. Eve
 
 **Why a request must be able to fail.** Suppose that every admitted request completes, and that a tenant below 90% is always admitted. A burst of answers of unknown length is then admitted whole, and costs any amount.
 
-Likewise, each committed answer can be fetched and billed, so unread answers force either a refusal below 90% ([K1665](bugs/K1665.md)) or an excess ([K1014](bugs/K1014.md)). Only a failure before the commit avoids both. But a keyed request must run to its end, and an owner cannot tell a closed stream from a lost forwarder. The remaining choice is to [withhold the delivery](#withheld-answers).
+Likewise, each committed answer can be fetched and billed, so unread answers force either a refusal below 90% ([K1665](bugs/K1665.md)) or an excess ([K1014](bugs/K1014.md)). Only a failure before the commit avoids both. But a keyed request must run to its end, and an owner cannot tell a closed stream from a lost forwarder. So the limit [decides before the commit](#decisions-before-the-commit), and only a keyed answer is counted without a bound.
 
 `router/limits/running_costs.py` reserves the output:
 
@@ -43,28 +43,29 @@ Likewise, each committed answer can be fetched and billed, so unread answers for
 
 The ledger's sum is an upper bound, which suits a retryable refusal. A stop is irreversible, so `router/limits/known_costs.py` keeps a lower bound beside it.
 
-- **It adds to one poll's bills the requests that still ran 2 s after that poll.** None of them can be in those bills. The highest sum over the recent polls counts, which covers the delay from an outcome to its bill. Only the coordinator's clock is used.
+- **It adds to one poll's bills and unread answers the requests that still ran 2 s after that poll.** None of them can be in that poll. The highest sum over the recent polls counts, which covers the delay from an outcome to its bill. A poll of all metros also lowers the earlier ones, since a delete frees an unread answer. Only the coordinator's clock is used.
 - **From 90% of the limit on, an owner reports the real output of each request that has outgrown its reservation,** by reservation ID. So an adopter's report replaces its predecessor's. An entry lapses after 1.5 s, and an owner whose session may have ended sends none.
-- **A finished request keeps its cost** only if it had a reader, or was ordered for later.
+- **A finished request keeps its cost** only if it has completed, had an open stream, or was ordered for later.
 - **It is only in memory.** A new coordinator, a lost report and a router of release 0.9.0 can only lower it.
 - No request without an open stream stops. It would be free, so routers that decided at once stopped all of them ([K1994](bugs/K1994.md)). A closed stream's output does not count ([K1993](bugs/K1993.md)).
 - A stream stops if that sum reaches the limit even without it, so a sole one finishes.
 
-## Withheld answers
+## Decisions before the commit
 
-Three rules cannot all hold: the limit is kept, a tenant below it is admitted, and every committed answer is delivered and billed on demand. Stopping or cancelling requests destroyed answers ([K1991](bugs/K1991.md), [K1994](bugs/K1994.md)). So the third rule yields, where no reservation covers the answer, and without destroying it.
+Three rules must hold: the limit is kept, a tenant below it is admitted, and every completion can be fetched (P2). So whatever commits as a completion counts in full until it is billed, expires or is deleted. The limit acts only before that commit.
 
-`router/limits/delivery_limits.py` asks the tenant's coordinator before such a delivery. That admits it if the known costs are below the limit, and adds its cost to them. One router decides in order, so the limit is exceeded by at most one answer, and nothing is withheld below it. The lower bound suits this, because a blocking call cannot be retried for free.
-
-- **A long answer without an open stream** is decided by its owner before the commit, and only from 90% of the limit on. If no client awaits it, its first fetch decides. It otherwise counts in no known cost while it runs, since it may never be billed.
-- **A late fetch** reads its bill first, so a paid answer is never withheld. A resume within 30 s of the outcome reads nothing.
-- **Unknown means deliver.** After 1 s at the owner or 5 s for a fetch, and with a coordinator of release 0.9.0, the answer is delivered and billed.
+- **A long answer without an open stream** asks the tenant's coordinator, from 90% of the limit on. That admits it if the known costs are below the limit, and adds its cost to them. Otherwise it commits as a failure with the limit's code. One router decides in order, and such an answer counts in no known cost while it runs. So none fails because of another that is then free ([K1994](bugs/K1994.md)). Blocking calls, background and flex requests, batches' lines, conversations' turns and streams that wait for a validation all take this path.
+- **A stopped Responses stream sends the items that its first tool call held back,** without their `done` events. So its counted output is billed, like that of any stream ([K2381](bugs/K2381.md)).
+- **An answer without a client or a key** would hold part of the limit for up to 30 days ([K1722](bugs/K1722.md)). It commits at once only while at most 5% of the limit is unbilled. Otherwise it stays in `AWAITING_READER`, and its node keeps the output. Any call with its ID commits it, and the usual 30 s without a reader cancel it. A client cannot tell that from a slower GPU, so a wrong guess breaks no promise, unlike the immediate cancel of [K1991](bugs/K1991.md). An answer with over 400 bytes for each token, as with `top_logprobs`, does not wait, because 16 MiB of unconfirmed output make a node refuse work.
+- **Unknown means complete.** After 1 s, and with a coordinator of release 0.9.0, the answer is committed and billed.
 
 | Option | Result |
 |---|---|
-| Withhold late fetches of keyed streams too, instead of counting them | It ends [K1665](bugs/K1665.md). But in `test_keyed_and_resumed_streams_are_delivered_at_the_limit` the keyed fetch got 409, and a key exists to recover an answer after a network's failure. Not kept |
-| Reserve a late fetch from the holder's lease | Not built. A lease is a third of the remainder, so a burst of fetches would get refusals far below the limit |
-| Withhold a batch's line or a conversation's turn | Not built. A line's text is erased once the batch has ended, and a conversation must get each completed turn |
+| Commit the answer, and withhold it with 409 until the limit is raised (commit bbc4c6e8) | It kept the limit for blocking calls and late fetches, and destroyed no answer. But it was an exception to P2, and each late fetch read its bill. It could not cover batches' lines, turns or streams after a tool call: 80 cents were billed under a limit of 20. Removed |
+| Withhold late fetches of keyed streams too | It ended [K1665](bugs/K1665.md), but a key exists to recover an answer after a network's failure |
+| Deliver a late fetch at the limit, and bill nothing | Not built. A tenant sets its own limits, so it could fetch any answer for free |
+| Always wait for the reader | Not built. A tenant far below its limit would lose the late fetches that others have |
+| **Decide before the commit** | Eight answers of 30 cents under a limit of 100 are billed 120 as blocking calls, background or flex requests, turns or lines. Four complete and four fail |
 
 ## Measurements
 
@@ -82,8 +83,9 @@ These are single runs of independent model-written reproductions, with real rout
 ## Costs
 
 - A request without a low `max_tokens` can fail at the limit. Release 0.9.0 promised that this never happens.
-- A fetch by ID can get 409 at the limit. Release 0.9.0 delivered and billed it. A withheld answer that expires was computed for nothing, and its home is not paid.
-- Near a limit, a long answer without a stream waits one round trip to the coordinator. A late fetch of a tenant with a limit reads the journal once more.
+- An answer that fails at its commit was computed for nothing, and its home is not paid.
+- Near a limit, a long answer without a stream waits one round trip to the coordinator.
+- Unread answers without keys can hold about 5% of a limit, which then gives retryable refusals. Beyond that, such an answer is cancelled if its client stays away for 30 s, and delays its router's drain as long. Release 0.9.0 completed it if the generation ended sooner.
 - The lower bound lacks the prompts of running requests, and the output of those within their reservations. So beside long answers, the limit can be exceeded by those reservations ([K1269](bugs/K1269.md)).
 - After a router's crash, its requests' excess counts twice for about 80 s in the upper bound, and its lease is unusable ([K1663](bugs/K1663.md)).
 - A coordinator writes to the journal when a lease grows, and about every 15 s for a limit that is in use. A tenant without a spend limit causes no write, and one attribute read for each request twice a second.

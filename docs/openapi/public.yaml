@@ -1978,13 +1978,13 @@ components:
             router.
         - const: organization_spend_limit_exceeded
           x-statuses: [409, 429]
-          description: The tenant's spend limit is reached. With 409, it stops or withholds the answer.
+          description: The tenant's spend limit is reached. With 409, it has ended the request.
         - const: project_spend_limit_exceeded
           x-statuses: [409, 429]
-          description: The project's spend limit is reached. With 409, it stops or withholds the answer.
+          description: The project's spend limit is reached. With 409, it has ended the request.
         - const: api_key_spend_limit_exceeded
           x-statuses: [409, 429]
-          description: The key's spend limit is reached. With 409, it stops or withholds the answer.
+          description: The key's spend limit is reached. With 409, it has ended the request.
         - const: change_limit_exceeded
           x-statuses: [429]
           description: The tenant has made too many changes to its account.

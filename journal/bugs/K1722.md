@@ -10,6 +10,6 @@
 
 **Cause:** The first fix of [K1014](K1014.md) counted every unread answer.
 
-**Fix:** Only an answer with an `Idempotency-Key` counts beyond its first usage record, which leaves [K1665](K1665.md).
+**Fix:** Answers without a client or an `Idempotency-Key` complete only while at most 5% of the limit is unbilled ([K1014](K1014.md)). That leaves [K1665](K1665.md).
 
 **Test:** `tests/simulator/test_fleet_limits.py::test_closed_streams_cause_no_final_refusal_below_the_spend_limit`

@@ -4,7 +4,7 @@
 
 **Rank:** 3
 
-**Issue:** A repeat with the `Idempotency-Key` of a stream that a spend limit has stopped gets the same 409, also after the limit is raised
+**Issue:** A repeat with the `Idempotency-Key` of a request that a spend limit has ended gets the same 409, also after the limit is raised
 
 **Workaround:** Use a new key
 
@@ -16,7 +16,7 @@
 
 **Fix:** It has the status 409, like a cancel. A failed response has the code in `hearthline.error_code`, because OpenAI's schema enumerates `error.code`.
 
-**Why it remains:** No fix is possible within P1 and P2. A key names one request, and that has one final outcome. The stopped stream's tokens were delivered and billed, so a second run under its key would bill them twice. An answer without a stream is no longer stopped, and its repeat succeeds once the limit is raised ([K1269](K1269.md)).
+**Why it remains:** No fix is possible within P1 and P2. A key names one request, and that has one final outcome. The stopped stream's tokens were delivered and billed, so a second run under its key would bill them twice.
 
 **Failed attempts:** None.
 

@@ -10,6 +10,6 @@
 
 **Cause:** A stopped call without a stream is free. Each router subtracted that from the whole overdraft, without knowing of the others' stops.
 
-**Fix:** Only streams are stopped, whose output is billed either way. Other answers run to their end, and the coordinator admits them one at a time ([K1269](K1269.md)).
+**Fix:** Only streams are stopped, whose output is billed either way. Other answers run to their end, and the coordinator admits or fails them one at a time ([K1269](K1269.md)).
 
 **Test:** `tests/simulator/test_spend_conservation.py::test_routers_stop_no_request_that_would_then_be_free`

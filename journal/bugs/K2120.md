@@ -10,6 +10,6 @@
 
 **Cause:** Their output counted as a known cost, but a stop bills only the delivered tokens.
 
-**Fix:** Only a stream with a reader is stopped. Any other request runs to its end, and is [withheld](../spend-limits.md#withheld-answers) if the limit is reached by then.
+**Fix:** Only a stream with a reader is stopped. Any other request runs to its end, and [fails](../spend-limits.md#decisions-before-the-commit) if the limit is reached by then.
 
-**Test:** `tests/simulator/test_spend_conservation.py::test_closed_streams_are_withheld_and_not_stopped`
+**Test:** `tests/simulator/test_spend_conservation.py::test_closed_streams_with_keys_use_the_limit`

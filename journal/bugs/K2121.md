@@ -10,6 +10,6 @@
 
 **Cause:** As in [K2120](K2120.md), their output counted as a known cost, although a stop bills only delivered tokens.
 
-**Fix:** A stream counts, and is stopped, only while its tokens are relayed. A Responses stream with tools is not stopped after a tool call, because it can hold back output. One that is not relayed runs to its end, and is [withheld](../spend-limits.md#withheld-answers) at the limit.
+**Fix:** A stream counts, and is stopped, only while its tokens are relayed. One that is not relayed runs to its end, and [fails](../spend-limits.md#decisions-before-the-commit) at the limit.
 
-**Test:** `tests/simulator/test_spend_conservation.py::test_streams_that_wait_for_their_validation_are_withheld_and_not_stopped`
+**Test:** `tests/simulator/test_spend_conservation.py::test_streams_that_wait_for_their_validation_use_the_limit`

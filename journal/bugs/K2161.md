@@ -10,6 +10,6 @@
 
 **Cause:** The fix of [K2121](K2121.md) took any event but plain text for a tool call, which a Responses stream can hold back.
 
-**Fix:** Only a tool call counts as one.
+**Fix:** Every open stream can be stopped ([K2381](K2381.md)).
 
-**Test:** `tests/router/test_running_costs.py::test_response_with_tools_is_stopped_only_before_a_tool_call`
+**Test:** `tests/simulator/test_spend_conservation.py::test_streams_with_output_after_a_tool_call_use_the_limit`

@@ -10,6 +10,8 @@
 
 **Cause:** The fix of [K2161](K2161.md) looked only at the last events, but a call holds back every later item.
 
-**Fix:** Such a stream is not stopped from its first call on, and so can exceed the limit ([K1269](K1269.md)).
+**Fix:** A stop first sends the items that were held back, so their tokens are billed.
 
-**Test:** `tests/router/test_running_costs.py::test_response_with_tools_is_stopped_only_before_a_tool_call`
+**Failed attempts:** Not stopping such a stream billed 80 cents under a limit of 20 ([K1269](K1269.md)).
+
+**Test:** `tests/simulator/test_spend_conservation.py::test_streams_with_output_after_a_tool_call_use_the_limit`

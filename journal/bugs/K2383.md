@@ -10,6 +10,6 @@
 
 **Cause:** A stream that could not be stopped counted as one without a reader.
 
-**Fix:** A stream that has relayed output is never withheld.
+**Fix:** No answer is withheld any more, and a stream that has relayed output is not refused at its commit.
 
-**Test:** `tests/router/test_running_costs.py::test_response_with_tools_is_stopped_only_before_a_tool_call`
+**Test:** `tests/simulator/test_spend_conservation.py::test_streams_with_output_after_a_tool_call_use_the_limit`

@@ -41,3 +41,12 @@ def test_admitted_answer_replaces_its_reports():
     costs.add_report({1: 20}, {}, 100.3)
     costs.add_report({}, {1: 20}, 100.5)
     assert costs.compute_total(100.5) == 20
+
+
+def test_only_a_poll_of_all_metros_lowers_the_costs():
+    costs = KnownCosts()
+    costs.add_poll(50, 100.0, has_all_metros=True)
+    costs.add_poll(20, 101.0)
+    assert costs.compute_total(101.0) == 50
+    costs.add_poll(30, 102.0, has_all_metros=True)
+    assert costs.compute_total(102.0) == 30

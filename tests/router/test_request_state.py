@@ -4,7 +4,9 @@ import math
 import random
 
 import pytest
+from msgspec.structs import replace
 
+from hearthline.billing.spend import Reservation
 from hearthline.journal.records import Mode, Record
 from hearthline.protocol.events import TokenCounts
 from hearthline.protocol.messages import StopReason
@@ -288,11 +290,14 @@ def test_output_limit_needs_a_second_node_unless_the_router_has_seen_the_output(
 class RandomDriver:
     """Answers effects in random order and with random faults, and checks the invariants."""
 
-    def __init__(self, seed, is_held):
+    def __init__(self, seed, is_held, has_spend_limit=False):
         self.rng = rng = random.Random(seed)
         names = ("is_keyed", "is_background", "is_flex", "needs_confirmation")
         flags = {name: rng.random() < 0.3 for name in names}
         self.state = create_state(is_held=is_held, **flags)
+        if has_spend_limit:
+            reservation = Reservation("tenant", "", "", 1, 1, "", "", 1)
+            self.state.record = replace(self.state.record, reservation=reservation)
         self.possible_events = {"start": [events.Submitted()]}
         self.now = 0.0
         self.committed = self.written = self.outcome = None
@@ -368,6 +373,9 @@ class RandomDriver:
                 )
                 assert self.answers[0] or (is_replaced and not self.is_disowned)
                 possible["stop"] = [events.AttemptStopped(False), events.AttemptStopped(True)]
+            case events.CheckReader():
+                timeout = events.Tick(self.now + 2 * REQUEST_TIMEOUT_S, False)
+                possible["reader"] = [events.CompletionAllowed(), timeout]
             case events.Transfer():
                 possible["transfer"] = [events.TransferDeclined()]
             case events.AnswerSubmitter():
@@ -387,8 +395,8 @@ class RandomDriver:
 
 def test_random_event_orders_keep_the_invariants_and_end():
     seen_phases = set()
-    for seed in range(4000):
-        driver = RandomDriver(seed, is_held=seed >= 3000)
+    for seed in range(5000):
+        driver = RandomDriver(seed, is_held=3000 <= seed < 4000, has_spend_limit=seed >= 4000)
         for _ in range(1000):
             driver.run_step()
             seen_phases.add(driver.state.phase)

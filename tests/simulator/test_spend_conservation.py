@@ -2,20 +2,25 @@
 
 import asyncio
 import collections
+import json
 import random
 from unittest import mock
 
 import pytest
 
 from hearthline.billing.prices import Rates
+from hearthline.protocol.events import Chunk
 from hearthline.registry.changes import UpdateTenant
 from hearthline.router.catalogue import Catalogue
+from hearthline.router.requests.attempt import Attempt
 from hearthline.testbed.fake_engine.config import MODEL
 from hearthline.testbed.scenario import GpuClass, Metro
 from hearthline.testbed.simulator.usage import list_written_usage
+from tests.support.batches import build_line, encode_lines
 from tests.support.expected_failures import check_setup, expect_failure
 from tests.support.failed_answers import mark_answers_provisional
 from tests.support.simulation.restores import commit_change
+from tests.support.sweep.batches import build_creation, upload_file
 from tests.support.sweep.fleet import Fleet
 from tests.support.sweep.money import close_stream
 
@@ -55,8 +60,7 @@ class SpendingTenant:
                     self.select_router(), "GET", f"responses/{request_id}"
                 )
             await asyncio.sleep(35)
-            records = (r for each in METROS for r in list_written_usage(cluster, each.name))
-            return sum(each.cost_nano_usd for each in records) / 10**7
+            return sum_billed_cents(self)
 
         rates = Rates(0, 0, 1000 * NANO_USD_PER_TOKEN)
         with mock.patch.object(Catalogue, "get_rates", lambda *_: rates):
@@ -265,7 +269,7 @@ def test_output_of_closed_streams_stops_no_request():
 def test_routers_stop_no_request_that_would_then_be_free():
     """K1994. Each router subtracted the whole overdraft, so together they stopped all three.
 
-    Only the answer that ends after the limit is reached is withheld.
+    Only the answer that ends after the limit is reached fails.
     """
     tenant = SpendingTenant(1, limit_cents=100)
 
@@ -420,11 +424,19 @@ def test_long_answers_beside_reserved_ones_stay_within_the_limit():
 
 
 async def fetch_statuses(tenant, request_ids, query=""):
+    """Return each response's status, or the code of its failure. No fetch is refused."""
     calls = (
         tenant.fleet.call(tenant.select_router(), "GET", f"responses/{each}{query}")
         for each in request_ids
     )
-    return [each.status for each in await asyncio.gather(*calls)]
+    replies = await asyncio.gather(*calls)
+    assert {each.status for each in replies} <= {200}
+    return [e.body.get("hearthline", {}).get("error_code", e.body["status"]) for e in replies]
+
+
+def sum_billed_cents(tenant):
+    records = (r for each in METROS for r in list_written_usage(tenant.fleet.cluster, each.name))
+    return sum(each.cost_nano_usd for each in records) / 10**7
 
 
 async def raise_limit(tenant):
@@ -434,36 +446,75 @@ async def raise_limit(tenant):
 
 
 @pytest.mark.parametrize(("idle_s", "query"), [(45, ""), (300, "?stream=true")])
-def test_late_fetches_use_the_whole_limit_and_lose_no_answer(idle_s, query):
-    """K1014. The answers cost twice the limit, and are fetched at once through both metros."""
-    tenant = SpendingTenant(2, limit_cents=30)
+def test_late_fetch_of_a_completion_succeeds_at_the_limit(idle_s, query):
+    """K1014. The answers would cost half of the limit, which other requests then use up."""
+    tenant = SpendingTenant(2, limit_cents=120)
 
     async def send_traffic():
         await tenant.send_requests(0.1, 200, ["unread without key"], MAX_TOKENS)
         await asyncio.sleep(idle_s)
+        await tenant.send_requests(0.5, 72, token_count=MAX_TOKENS)
+        await asyncio.gather(*tenant._tasks)
+        assert tenant.codes == {None: 36}
+        await tenant.send_requests(0.5, 40, token_count=MAX_TOKENS)
+        await asyncio.sleep(15)
         statuses = await fetch_statuses(tenant, tenant._unread_ids, query)
-        assert set(statuses) == {200, 409}
-        assert 10 <= statuses.count(200) <= 11
-        for delay_s in 0.1, 5, 100:  # An answer that is paid for stays readable.
-            await asyncio.sleep(delay_s)
-            assert await fetch_statuses(tenant, tenant._unread_ids, query) == statuses
+        assert set(statuses) == {"completed", "request_cancelled"}
         await raise_limit(tenant)
-        assert set(await fetch_statuses(tenant, tenant._unread_ids, query)) == {200}
+        assert await fetch_statuses(tenant, tenant._unread_ids, query) == statuses
 
-    assert tenant.run(send_traffic) == len(tenant._unread_ids) * MAX_REQUEST_CENTS
+    assert 114 <= tenant.run(send_traffic) <= 120 + len(METROS) * MAX_REQUEST_CENTS
+
+
+def test_closed_streams_far_below_the_limit_complete():
+    tenant = SpendingTenant(1, limit_cents=2000)
+
+    async def send_traffic():
+        await tenant.send_requests(2, 10, ["unread without key"], MAX_TOKENS)
+        await asyncio.sleep(100)
+
+    assert tenant.run(send_traffic) == 20 * MAX_REQUEST_CENTS
+
+
+@pytest.mark.parametrize("fault", [None, "kill", "drain"])
+def test_closed_stream_that_awaits_its_reader_can_be_resumed(fault):
+    """The answer costs too much of the limit to be committed without a client."""
+    tenant = SpendingTenant(1, limit_cents=10)
+    body = {"model": MODEL, "input": "hi", "fake_output_tokens": 300, "max_output_tokens": 300}
+
+    async def send_traffic():
+        request_id = await close_stream(tenant.fleet, "north-router-0", body, None)
+        await asyncio.sleep(12)
+        assert request_id in tenant.fleet.cluster.routers["north-router-0"].router.requests.by_id
+        if fault == "kill":
+            tenant.fleet.restart_router("north-router-0")
+        elif fault:
+            await tenant.fleet.cluster.drain("router", "north-router-0")
+        await asyncio.sleep(15)
+        path = f"responses/{request_id}?stream=true"
+        response = await tenant.fleet.call_until_success("north-router-1", "GET", path)
+        assert (response["status"], response["hearthline"]["attempt"]) == ("completed", 1)
+
+    assert tenant.run(send_traffic) == 3
 
 
 @pytest.mark.parametrize(
-    "fields", [{}, {"background": True}, {"service_tier": "flex", "stream": True}]
+    "fields",
+    [{}, {"background": True}, {"service_tier": "flex", "stream": True}, {"conversation": None}],
 )
-def test_withheld_answers_are_billed_once_the_limit_is_raised(fields):
+def test_answers_that_end_after_the_limit_is_reached_fail(fields):
     """K1269. Eight answers of 30 cents end together on every router."""
     tenant = SpendingTenant(3, limit_cents=100)
-    body = {"model": MODEL, "input": "hi", "fake_output_tokens": 3000} | fields
 
     async def create_response():
-        reply = await tenant.fleet.call(tenant.select_router(), "POST", "responses", body)
+        router_id = tenant.select_router()
+        body = {"model": MODEL, "input": "hi", "fake_output_tokens": 3000} | fields
+        if "conversation" in fields:
+            created = await tenant.fleet.call_until_success(router_id, "POST", "conversations", {})
+            body["conversation"] = created["id"]
+        reply = await tenant.fleet.call(router_id, "POST", "responses", body)
         tenant.codes[reply.body.get("status")] += 1
+        assert reply.status == 200 or not reply.is_retryable
         return reply.headers["x-request-id"]
 
     async def send_traffic():
@@ -476,16 +527,61 @@ def test_withheld_answers_are_billed_once_the_limit_is_raised(fields):
         request_ids = await asyncio.gather(*tasks)
         assert tenant.codes["completed"] == (0 if "background" in fields else 4)
         await asyncio.sleep(100)
-        records = (r for e in METROS for r in list_written_usage(tenant.fleet.cluster, e.name))
-        assert sum(each.completion_tokens for each in records) == 1 + 4 * 3000
-        assert sorted(await fetch_statuses(tenant, request_ids)) == [200] * 4 + [409] * 4
+        statuses = await fetch_statuses(tenant, request_ids)
+        assert collections.Counter(statuses) == {"completed": 4, SPEND_CODE: 4}
         await raise_limit(tenant)
-        assert await fetch_statuses(tenant, request_ids) == [200] * 8
+        assert await fetch_statuses(tenant, request_ids) == statuses
 
-    assert tenant.run(send_traffic) == 240.01
+    assert tenant.run(send_traffic) == 120.01
 
 
-def test_withheld_answers_hold_no_part_of_a_raised_limit():
+def test_long_lines_of_a_batch_stay_within_the_limit():
+    """K1269."""
+    tenant = SpendingTenant(1, limit_cents=100)
+    fleet, router_id = tenant.fleet, "north-router-0"
+    lines = [build_line(index, fake_output_tokens=3000, max_tokens=None) for index in range(8)]
+
+    async def send_traffic():
+        file = await upload_file(fleet.call_until_success, encode_lines(lines), router_id)
+        creation = build_creation(file["id"])
+        batch = await fleet.call_until_success(router_id, "POST", "batches", creation)
+        await asyncio.sleep(200)
+        batch = await fleet.call_until_success(router_id, "GET", f"batches/{batch['id']}")
+        assert batch["request_counts"] == {"total": 8, "completed": 4, "failed": 4}
+        errors = await fleet.call(router_id, "GET", f"files/{batch['error_file_id']}/content")
+        assert errors.content.count(f'"code":"{SPEND_CODE}"'.encode()) == 4
+
+    assert tenant.run(send_traffic) == 120
+
+
+def test_streams_with_output_after_a_tool_call_use_the_limit(monkeypatch):
+    """K1269 and K2381. The call holds back the text, until the stop delivers it."""
+    accept_event = Attempt._accept_event
+    call = {"index": 0, "id": "c", "type": "function", "function": {"name": "f", "arguments": "{}"}}
+    chunk = Chunk(json.dumps({"choices": [{"index": 0, "delta": {"tool_calls": [call]}}]}).encode())
+
+    def start_with_call(attempt, event, **options):
+        accepted = accept_event(attempt, event, **options)
+        return accepted if attempt.events else chunk
+
+    monkeypatch.setattr(Attempt, "_accept_event", start_with_call)
+    tenant = SpendingTenant(1, limit_cents=50)
+    body = {"model": MODEL, "input": "hi", "fake_output_tokens": 4000, "stream": True}
+    body["tools"] = [{"type": "function", "name": "f", "strict": False}]
+
+    async def read_stream(router_id):
+        content = (await tenant.fleet.call(router_id, "POST", "responses", body)).content
+        assert SPEND_CODE.encode() in content
+        assert b"response.output_text.delta" in content
+        assert b"response.output_item.done" not in content
+
+    async def send_traffic():
+        await asyncio.gather(*map(read_stream, tenant.fleet.cluster.routers))
+
+    assert 50 <= tenant.run(send_traffic) <= 50 + 25
+
+
+def test_failed_answers_hold_no_part_of_a_raised_limit():
     tenant = SpendingTenant(1, limit_cents=100)
 
     async def send_traffic():
@@ -512,32 +608,34 @@ def test_keyed_and_resumed_streams_are_delivered_at_the_limit():
         change = UpdateTenant("tenant", spend_limit_cents=1)
         await commit_change(tenant.fleet.cluster, tenant.select_router(), change)
         await asyncio.sleep(20)
-        assert await fetch_statuses(tenant, [keyed_id, recent_id]) == [200, 200]
+        assert (
+            await fetch_statuses(tenant, [keyed_id, recent_id], "?stream=true") == ["completed"] * 2
+        )
 
     assert tenant.run(send_traffic) == 5
 
 
 @pytest.mark.parametrize("fields", [{"background": True}, {}])
-def test_closed_streams_are_withheld_and_not_stopped(fields):
-    """K2120. A stop would make their output free, and so leave the limit unused."""
-    tenant = SpendingTenant(1, limit_cents=50)
-    body = {"model": MODEL, "input": "hi", "fake_output_tokens": 3000} | fields
+@pytest.mark.parametrize("step_count", [0, 4000])
+def test_closed_streams_with_keys_use_the_limit(fields, step_count):
+    """K2120. A stop would make their output free, and so leave the limit unused.
+
+    With `step_count`, they end 100 s apart, and only the metros still count the unread answers.
+    """
+    tenant = SpendingTenant(1, limit_cents=50 if not step_count else 90)
 
     async def send_traffic():
         request_ids = []
-        for router_id in tenant.fleet.cluster.routers:
-            request_ids.append(await close_stream(tenant.fleet, router_id, body, router_id))
+        for index, router_id in enumerate(tenant.fleet.cluster.routers):
+            body = {"model": MODEL, "input": "hi", "fake_output_tokens": 3000 + index * step_count}
+            request_ids.append(
+                await close_stream(tenant.fleet, router_id, body | fields, router_id)
+            )
             await asyncio.sleep(1)
-        await asyncio.sleep(120)
-        statuses = []
-        for request_id in reversed(request_ids):  # The last to end was below the limit again.
-            statuses += await fetch_statuses(tenant, [request_id])
-            await asyncio.sleep(35)
-        assert sorted(statuses) == [200, 200, 409, 409]
-        await raise_limit(tenant)
-        assert await fetch_statuses(tenant, request_ids) == [200] * 4
+        await asyncio.sleep(120 + 3 * step_count / 40)
+        assert await fetch_statuses(tenant, request_ids) == ["completed"] * 2 + [SPEND_CODE] * 2
 
-    assert tenant.run(send_traffic) == 120
+    assert tenant.run(send_traffic) == pytest.approx(60 + step_count / 100, abs=0.5)
 
 
 @expect_failure("K1992: the key of a stopped stream keeps its failure")
@@ -559,7 +657,7 @@ def test_stopped_stream_runs_again_once_the_limit_is_raised():
     assert tenant.codes == {"completed": 5}
 
 
-def test_streams_that_wait_for_their_validation_are_withheld_and_not_stopped(monkeypatch):
+def test_streams_that_wait_for_their_validation_use_the_limit(monkeypatch):
     """K2121."""
     mark_answers_provisional(monkeypatch)
     tenant = SpendingTenant(1, limit_cents=50)
@@ -579,7 +677,7 @@ def test_streams_that_wait_for_their_validation_are_withheld_and_not_stopped(mon
 
 
 @pytest.mark.parametrize("seed", range(3))
-def test_unreserved_answers_use_the_limit_and_none_is_lost(seed):
+def test_unreserved_answers_use_the_limit_and_no_fetch_is_refused(seed):
     """Both sides of a limit, with long answers, late fetches and kills of routers."""
     tenant = SpendingTenant(seed, limit_cents=150)
     fleet, rng, request_ids = tenant.fleet, tenant.rng, tenant._unread_ids
@@ -614,11 +712,10 @@ def test_unreserved_answers_use_the_limit_and_none_is_lost(seed):
         await asyncio.sleep(100)
         statuses = await fetch_statuses(tenant, request_ids)
         await asyncio.sleep(40)
-        records = (r for e in METROS for r in list_written_usage(fleet.cluster, e.name))
-        cents = sum(each.cost_nano_usd for each in records) / 10**7
-        assert (150 if 409 in statuses else 0) <= cents <= 150 + len(METROS) * 15
+        cents = sum_billed_cents(tenant)
+        assert (150 if SPEND_CODE in statuses else 0) <= cents <= 150 + len(METROS) * 15
         await raise_limit(tenant)
-        assert set(await fetch_statuses(tenant, request_ids)) == {200}
+        assert await fetch_statuses(tenant, request_ids) == statuses
 
     tenant.run(send_traffic)
 

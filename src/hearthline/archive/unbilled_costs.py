@@ -40,7 +40,7 @@ class UnbilledCosts:
         total = billed_cost + open_cost + self._reserved_costs[name]
         recent_costs = self._recent_costs.get(name, {})
         recent_cost = sum(cost for each, cost in recent_costs.items() if each >= period)
-        return MetroCosts(billed_cost, total, total - recent_cost)
+        return MetroCosts(billed_cost, total, total - recent_cost, open_cost)
 
     def add_open_cost(self, row: OpenCost) -> None:
         _add_cost(self._open_costs, row, row.end_hour, row.cost_nano_usd)

@@ -75,8 +75,7 @@ def advance_bill(
     summary, delivery = bill.summary, bill.delivery.merge(delivery)
     is_newly_erased = delivery.is_erased and not bill.delivery.is_erased
     if delivery.summary:
-        summary = replace(delivery.summary, is_withheld=summary.is_withheld)
-        delivery = replace(delivery, summary=None)
+        summary, delivery = delivery.summary, replace(delivery, summary=None)
     bill, usage = (
         replace(bill, summary=summary, delivery=delivery),
         compute_usage(summary, delivery),
@@ -122,13 +121,6 @@ def compute_spend_change(bill: Bill, step: BillStep, *, is_new: bool) -> SpendCh
     )
 
 
-def compute_unreserved_cost(bill: Bill) -> int:
-    """Return what a whole delivery would add to the costs that spend limits count for `bill`."""
-    if bill.delivery.is_complete or _is_held(bill):
-        return 0
-    return max(0, bill.summary.compute_max_cost() - _compute_delivered_cost(bill))
-
-
 def compute_payment(
     bill: Bill, record: UsageRecord, late_summary: OutcomeSummary | None = None
 ) -> Payment | None:
@@ -153,13 +145,11 @@ def compute_payment(
 def _is_held(bill: Bill) -> bool:
     """Return whether spend limits count the whole answer, so that it can always be fetched.
 
-    Without a key, a stream that was not resumed counts as stopped by its user. A failure's tokens
-    cannot be fetched, so its first record has all that were delivered.
+    A failure's tokens cannot be fetched, so its first record has all that were delivered.
     """
-    summary = bill.summary
-    if summary.is_withheld or (bill.delivery.is_erased and not summary.ordered_tokens):
+    if bill.delivery.is_erased and not bill.summary.ordered_tokens:
         return False
-    return not bill.first_record or (summary.is_keyed and summary.is_completion)
+    return bill.summary.is_completion or not bill.first_record
 
 
 def _compute_delivered_cost(bill: Bill) -> int:

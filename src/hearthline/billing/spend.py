@@ -58,6 +58,8 @@ class MetroCosts(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """`billed`, the open costs, and the reservations of unfinished requests."""
     settled: int = 0
     """`total` without the requests that were reserved in or after the period that was asked for."""
+    open_cost: int = 0
+    """The part of `total` that deliveries of committed outcomes can still add."""
 
 
 def get_period(wall_time: float) -> int:

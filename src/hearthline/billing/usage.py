@@ -101,14 +101,10 @@ class OutcomeSummary(msgspec.Struct, frozen=True, omit_defaults=True):
     """None if no home is paid."""
     reserved_period: int = 0
     """`Reservation.period`, or 0 for a request without a spend limit."""
-    is_keyed: bool = False
-    """With `reserved_period`: whether the client may come back for an answer that it has left."""
     reserved_cost: int | None = None
     """If set, the holder counts the cost only up to this, and the request's owner the excess."""
     claimed_cost: int | None = None
     """Set while the tokenizer's count is pending, which can raise the cost up to this."""
-    is_withheld: bool = False
-    """As `Outcome.is_withheld`. It is billed only once it is delivered, also if it was ordered."""
 
     @property
     def is_completion(self) -> bool:
@@ -125,14 +121,10 @@ class OutcomeSummary(msgspec.Struct, frozen=True, omit_defaults=True):
         counts = total.prompt_tokens, total.cached_tokens, token_count
         return max(self.claimed_cost or 0, rates.compute_cost(*counts) if rates else 0)
 
-    def compute_held_cost(self) -> int:
-        """Return what the new outcome counts against its spend limits."""
-        return 0 if self.is_withheld else self.compute_max_cost()
-
     def compute_excess_cost(self) -> int:
         if self.reserved_cost is None:
             return 0
-        return max(0, self.compute_held_cost() - self.reserved_cost)
+        return max(0, self.compute_max_cost() - self.reserved_cost)
 
 
 class Delivery(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -194,14 +186,11 @@ def _count_usage(outcome: OutcomeSummary, delivery: Delivery) -> UsageRecord | N
         ),
         default=0,
     )
-    if not received_tokens and (
-        outcome.condition is BillingCondition.TOKENS or outcome.is_withheld
-    ):
+    if not received_tokens and outcome.condition is BillingCondition.TOKENS:
         return None
     if outcome.condition is BillingCondition.CALL and not delivery.token_counts:
         return None
-    ordered_tokens = 0 if outcome.is_withheld else outcome.ordered_tokens
-    token_count = min(max(received_tokens, ordered_tokens), outcome.max_tokens)
+    token_count = min(max(received_tokens, outcome.ordered_tokens), outcome.max_tokens)
     if is_completion and token_count == total.completion_tokens:
         return total
     generated_count = min(token_count, total.completion_tokens)

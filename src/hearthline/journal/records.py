@@ -194,8 +194,6 @@ class Outcome(Stored, frozen=True):
     """Its commit sets this. It applies only to that journal's copy, and not to the archive's."""
     has_spend_limit: bool = False
     """Whether it counts against a spend limit while it is unread."""
-    is_withheld: bool = False
-    """Whether no spend limit has admitted its cost yet, so that a delivery must ask for that."""
 
 
 class Receipt(Stored, frozen=True):

@@ -160,13 +160,8 @@ def create_client_error(failure: Failure, add_jitter: Callable[[float], float]) 
     return RequestError(failure)
 
 
-def describe_withheld_answer(kind: str, request_id: str) -> Failure:
-    """`kind` is a key of `SPEND_LIMITS_EXCEEDED`."""
-    message = (
-        f"The {_SPEND_LIMIT_OWNERS[kind]} has reached its monthly spend limit. The unread part of "
-        "this answer is not billed, and can be fetched by its ID once the limit is raised."
-    )
-    return replace(SPEND_LIMIT_STOPS[kind], message=message, request_id=request_id)
+def is_spend_limit_stop(failure: Failure | None) -> bool:
+    return any(failure and failure.code == each.code for each in SPEND_LIMIT_STOPS.values())
 
 
 def is_absence(error: RequestError) -> bool:

@@ -4,7 +4,6 @@ from hearthline.protocol.errors import RequestError
 from hearthline.router import failures
 from hearthline.router.admission.tenants import Tenants
 from hearthline.router.forwarding.forwarder import Forwarder
-from hearthline.router.limits.delivery_limits import DeliveryLimits
 from hearthline.router.limits.tenant_limits import TenantLimits
 from hearthline.router.lookup.reader import RequestReader
 from hearthline.router.requests.dependencies import Dependencies
@@ -20,7 +19,6 @@ class RouterService:
         dependencies: Dependencies,
         tenants: Tenants,
         limits: TenantLimits,
-        deliveries: DeliveryLimits,
         submitter: Submitter,
         forwarder: Forwarder,
         reader: RequestReader,
@@ -42,7 +40,6 @@ class RouterService:
         self.open_repeat = repeats.create_handle
         self.release_request = reader.release_request
         self.is_in_lost_metro = reader.is_in_lost_metro
-        self.admit_delivery = deliveries.admit_delivery
         self.report_delivery = reader.report_delivery
         self.list_pending_receipts = reader.list_pending_receipts
         self.describe = reader.describe

@@ -236,8 +236,6 @@ class Endpoints(abc.ABC):
             returns_failure=self.streams_failures,
         )
         hold_state(request, state)
-        if isinstance(state, Outcome):
-            await self._service.admit_delivery(state)
         await self._serve_stream(request, state, cursor, query.starting_after)
         return None
 
@@ -338,7 +336,8 @@ class Endpoints(abc.ABC):
                 return
             progress.ending = ending
             stream.finish(frames)
-            cursor.token_count = stream.token_offsets.token_count
+            if not (isinstance(ending, Outcome) and failures.is_spend_limit_stop(ending.failure)):
+                cursor.token_count = stream.token_offsets.token_count  # Without held-back output.
             delivery.ending = channel.written_bytes, build_stream_receipt(ending, cursor)
         finally:
             stream.close()
@@ -373,8 +372,6 @@ class Endpoints(abc.ABC):
                 outcome = state
             request.call.outcome = outcome
             if outcome.failure is None:
-                if outcome.is_withheld and outcome is not state:
-                    await self._service.admit_delivery(outcome)
                 await self._prepare_completion(request, outcome.info, is_replay=outcome is state)
                 return await _render_remainder(outcome, cursor, stream, renderer), outcome
             failure = attribute_failure(outcome.failure, info.request_id, outcome.attempt)
@@ -393,7 +390,6 @@ class Endpoints(abc.ABC):
     async def _create_outcome_response(self, outcome: Outcome) -> Response:
         """Return a completion as a 200, and a failure as its stored HTTP error."""
         if outcome.failure is None:
-            await self._service.admit_delivery(outcome)
             response = _create_json_response(outcome.info, await self._encode_completion(outcome))
         else:
             response = create_error_response(outcome.failure)
@@ -401,8 +397,6 @@ class Endpoints(abc.ABC):
 
     async def _create_state_response(self, state: RequestInfo | Outcome) -> Response:
         outcome = state if isinstance(state, Outcome) and self.state_has_output else None
-        if outcome:
-            await self._service.admit_delivery(outcome)
         response = _create_json_response(get_info(state), await self._encode_state(state))
         return _attach_delivery(response, outcome) if outcome else response
 

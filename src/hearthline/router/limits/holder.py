@@ -30,7 +30,11 @@ from hearthline.router.limits.quotas import (
     list_reserved_quotas,
     select_coordinator,
 )
-from hearthline.router.limits.spend_coordinator import SETTLEMENT_DELAY_S
+from hearthline.router.limits.spend_coordinator import (
+    ADMIT_COST,
+    SETTLEMENT_DELAY_S,
+    UnreservedCost,
+)
 from hearthline.router.limits.spend_holding import SpendHolding, compute_first_allowances
 from hearthline.router.metros.first_routers import FirstRouters
 from hearthline.router.rpc.methods import PeerUnavailableError
@@ -41,6 +45,7 @@ MIN_RENEWAL_INTERVAL_S = 0.5
 _FIRST_RENEWAL_DELAY_S = 0.05
 _RENEWAL_TIMEOUT_S = 2.0
 _RETURN_TIMEOUT_S = 0.25
+_ADMISSION_TIMEOUT_S = 1.0
 _MAX_RESERVED_TOKENS = 4096
 """A `max_tokens` up to this is always reserved in full. A higher one says little of the output."""
 _SPEND_FAILOVER_S = 5.0
@@ -191,6 +196,13 @@ class LeaseHolder:
         holding, limit = self._holdings.get(quota), self._quotas.get_limit(quota)
         return bool(limit and isinstance(holding, SpendHolding) and holding.is_near_limit(limit))
 
+    def has_room_for_unread_answer(self, quota: Quota) -> bool:
+        """Return False until a renewal, which this starts, has given the fleet's use."""
+        if not (limit := self._quotas.get_limit(quota)):
+            return True
+        holding = self.open_spend_holding(quota)
+        return bool(holding and holding.has_room_for_unread_answer(limit))
+
     def report_running_costs(self, quota: Quota, costs: dict[int, int]) -> None:
         """Send `costs` as `SpendReport.running_costs` at once."""
         holding = self.open_spend_holding(quota)
@@ -205,10 +217,24 @@ class LeaseHolder:
             holding.take_known_cost() - limit if limit and isinstance(holding, SpendHolding) else 0
         )
 
-    def select_spend_coordinator(self, tenant: str) -> str:
-        """Return the coordinator's metro."""
+    async def admit_completion(
+        self, request_id: str, reservation: Reservation, cost: int
+    ) -> list[Quota]:
+        """Return the limits that are reached. Without any, `cost` counts against all of them.
+
+        A coordinator that does not answer, as one of release 0.9.0, refuses nothing.
+        """
+        quotas = [
+            each for each in list_reserved_quotas(reservation) if self._quotas.get_limit(each)
+        ]
         metros = self._list_spend_metros(self._first_routers.list_metros())
-        return select_coordinator(tenant, metros or (self._first_routers.metro,))
+        metro = select_coordinator(reservation.tenant, metros or (self._first_routers.metro,))
+        request = UnreservedCost(request_id, quotas, cost, reservation.reservation_id)
+        try:
+            async with asyncio.timeout(_ADMISSION_TIMEOUT_S):
+                return await self._first_routers.call(metro, ADMIT_COST, request)
+        except (PeerUnavailableError, RequestError, TimeoutError):
+            return []
 
     async def return_leases(self) -> None:
         """Report the spend limits' final use, so that the rest of their leases is free at once."""

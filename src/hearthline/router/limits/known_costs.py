@@ -1,4 +1,4 @@
-"""A lower bound on a spend limit's use, which alone may stop a request or withhold an answer.
+"""A lower bound on a spend limit's use, which alone may end a request.
 
 `SpendLedger.get_used` is an upper bound. It has reservations, and can count a request twice.
 """
@@ -29,20 +29,24 @@ class _RequestCost(NamedTuple):
 
 
 class KnownCosts:
-    """Adds to a poll's bills the requests that still ran after that poll, so each counts once."""
+    """Adds to a poll's costs the requests that still ran after that poll, so each counts once."""
 
     def __init__(self) -> None:
         self._polls = collections.deque([(-math.inf, 0)], _MAX_POLL_COUNT)
-        """The end time and the billed cost of each recent poll."""
+        """The end time and the billed and open costs of each recent poll."""
         self._requests: dict[int | str, _RequestCost] = {}
         """By reservation ID, so that an adopter's report replaces that of the earlier owner.
 
-        An admitted delivery has its request's ID.
+        An admitted completion has its request's ID.
         """
         self._total, self._computed_at = 0, -math.inf
 
-    def add_poll(self, billed_cost: int, now: float) -> None:
-        self._polls.append((now, billed_cost))
+    def add_poll(self, cost: int, now: float, *, has_all_metros: bool = False) -> None:
+        """A delete lowers the open costs, which only a poll with `has_all_metros` can show."""
+        if has_all_metros:
+            polls = [(at, min(cost, each)) for at, each in self._polls]
+            self._polls = collections.deque(polls, _MAX_POLL_COUNT)
+        self._polls.append((now, cost))
 
     def add_report(
         self, running_costs: Mapping[int, int], finished_costs: Mapping[int, int], now: float
@@ -83,7 +87,7 @@ class KnownCosts:
         sums = [0, *itertools.accumulate(each.cost_nano_usd for each in requests)]
         self._computed_at = now
         self._total = max(
-            billed_cost + sums[-1] - sums[bisect.bisect_right(times, polled_at)]
-            for polled_at, billed_cost in self._polls
+            cost + sums[-1] - sums[bisect.bisect_right(times, polled_at)]
+            for polled_at, cost in self._polls
         )
         return self._total

@@ -8,7 +8,7 @@ import msgspec
 
 from hearthline.billing.prices import Rates
 from hearthline.billing.spend import Reservation, list_scopes
-from hearthline.journal.records import RequestInfo, Work
+from hearthline.journal.records import Work
 from hearthline.registry.state import RateLimit
 from hearthline.router.admission.tenants import RegistryCopy, Tenants
 from hearthline.router.rendezvous import rank_by_hash
@@ -70,7 +70,7 @@ def restore_charge(work: Work) -> Charge:
     return Charge(*names, work.prompt.token_count, info.rates, info.is_flex, bool(info.batch_id))
 
 
-def list_reserved_quotas(request: Reservation | RequestInfo) -> list[Quota]:
+def list_reserved_quotas(request: Reservation) -> list[Quota]:
     scopes = list_scopes(request.key_id, request.project_id)
     return [Quota(request.tenant, Unit.NANO_USD_PER_MONTH, each) for each in scopes]
 

@@ -2,7 +2,8 @@
 
 Admission cannot know an answer's length, so the owner reserves further output while it is
 generated. Reservations only refuse new requests. A stop depends on `KnownCosts` alone.
-An answer without an open stream runs to its end, and `DeliveryLimits` decides on its delivery.
+An answer without an open stream runs to its end, and the coordinator then admits or fails it.
+A committed completion counts in full until it is billed or expires, so it can always be fetched.
 """
 
 import asyncio
@@ -11,13 +12,11 @@ import heapq
 import math
 from typing import NamedTuple
 
-from msgspec.structs import replace
-
 from hearthline.billing.spend import Reservation, get_period
 from hearthline.billing.usage import OutcomeSummary
-from hearthline.journal.records import Mode, Record, Work
+from hearthline.journal.records import Record, Work
+from hearthline.protocol.errors import Failure
 from hearthline.router import failures
-from hearthline.router.limits.delivery_limits import DeliveryLimits
 from hearthline.router.limits.holder import MIN_RENEWAL_INTERVAL_S, LeaseHolder
 from hearthline.router.limits.quotas import Quota, list_reserved_quotas, restore_charge
 from hearthline.router.requests import events
@@ -44,15 +43,10 @@ class _ExcessCost(NamedTuple):
 
 class RunningCosts:
     def __init__(
-        self,
-        dependencies: Dependencies,
-        requests: RequestTable,
-        holder: LeaseHolder,
-        deliveries: DeliveryLimits,
+        self, dependencies: Dependencies, requests: RequestTable, holder: LeaseHolder
     ) -> None:
         self._runtime = dependencies.runtime
         self._membership = dependencies.membership
-        self._deliveries = deliveries
         self._requests = requests
         self._holder = holder
         self._excess_costs: dict[str, _ExcessCost] = {}
@@ -65,6 +59,7 @@ class RunningCosts:
         quotas: list[Quota] = []
         while True:
             await asyncio.sleep(MIN_RENEWAL_INTERVAL_S / 2)
+            self._allow_unread_completions()
             self._excess_costs = self._list_excess_costs()
             by_quota = collections.defaultdict[Quota, list[_ExcessCost]](list)
             for excess in self._excess_costs.values():
@@ -84,6 +79,18 @@ class RunningCosts:
             for quota, excess_costs in by_quota.items():
                 self._stop_requests(quota, excess_costs)
 
+    def _allow_unread_completions(self) -> None:
+        """Commit the answers without a client, unless unread answers would block their tenant.
+
+        The others are committed when a client returns, or else cancelled like a running request.
+        """
+        requests = self._requests.by_id.values()
+        for request in [each for each in requests if each.state.phase is Phase.AWAITING_READER]:
+            reservation = request.state.record.reservation
+            quotas = list_reserved_quotas(reservation) if reservation else []
+            if request.readers.waiters or all(map(self._holder.has_room_for_unread_answer, quotas)):
+                request.handle_event(events.CompletionAllowed())
+
     def _list_excess_costs(self) -> dict[str, _ExcessCost]:
         excess_costs = {}
         for request_id, request in self._requests.by_id.items():
@@ -96,7 +103,7 @@ class RunningCosts:
         return excess_costs
 
     def _report_outputs(self, quota: Quota, excess_costs: list[_ExcessCost]) -> None:
-        running = (each for each in excess_costs if _will_be_billed(each.request))
+        running = (each for each in excess_costs if _is_followed(each.request))
         largest = heapq.nlargest(_MAX_REPORTED_COUNT, running, key=_get_output_cost)
         costs = {each.reservation.reservation_id: each.output_cost for each in largest}
         self._holder.report_running_costs(quota, costs)
@@ -112,19 +119,21 @@ class RunningCosts:
             request, reservation = excess.request, excess.reservation
             if (
                 overdraft >= excess.output_cost
-                and request.state.policy.is_streamed
-                and _can_be_stopped(request)
-                and _is_running(request)
+                and _is_followed(request)
                 and _predict_cost(request, 0.0) > reservation.cost_nano_usd
             ):
                 kind = quota.get_scope_kind(reservation.key_id)
                 request.handle_event(events.Failed(failures.SPEND_LIMIT_STOPS[kind]))
 
-    def _start_outcome_check(self, summary: OutcomeSummary) -> asyncio.Task[OutcomeSummary] | None:
-        """Near a limit, ask whether a completion that has outgrown its reservation is withheld."""
-        request = self._requests.by_id.get(summary.total.request_id)
+    def _start_outcome_check(self, summary: OutcomeSummary) -> asyncio.Task[Failure | None] | None:
+        """Near a limit, ask whether a completion that has outgrown its reservation must fail.
+
+        One coordinator decides in order, so none fails because of another that is then free.
+        """
+        request_id = summary.total.request_id
+        request = self._requests.by_id.get(request_id)
         reservation = request.state.record.reservation if request else None
-        if not (request and reservation and summary.is_completion and _can_be_withheld(request)):
+        if not (request and reservation) or _has_open_stream(request):
             return None
         cost = restore_charge(request.context.work).compute_cost(summary.total.completion_tokens)
         if cost <= reservation.cost_nano_usd or not any(
@@ -132,12 +141,13 @@ class RunningCosts:
         ):
             return None
 
-        async def check_outcome() -> OutcomeSummary:
-            # An answer that nobody awaits may never be billed, so only its fetch can be admitted.
-            is_admitted = _is_awaited(request) and await self._deliveries.admit_outcome(
-                request.info, summary.compute_max_cost(), reservation.reservation_id
-            )
-            return replace(summary, is_withheld=not is_admitted)
+        async def check_outcome() -> Failure | None:
+            max_cost = summary.compute_max_cost()
+            if not (
+                quotas := await self._holder.admit_completion(request_id, reservation, max_cost)
+            ):
+                return None
+            return failures.SPEND_LIMIT_STOPS[quotas[0].get_scope_kind(reservation.key_id)]
 
         return self._runtime.spawn_task(check_outcome())
 
@@ -150,11 +160,7 @@ class RunningCosts:
             for quota in list_reserved_quotas(record.reservation):
                 if holding := self._holder.open_spend_holding(quota):
                     holding.finish_excess_cost(predicted_cost, period, cost)
-                    if (
-                        excess
-                        and not summary.is_withheld
-                        and len(holding.finished_costs) < _MAX_REPORTED_COUNT
-                    ):
+                    if excess and len(holding.finished_costs) < _MAX_REPORTED_COUNT:
                         known_cost = _compute_known_cost(excess.request, summary)
                         holding.finished_costs[record.reservation.reservation_id] = known_cost
 
@@ -163,39 +169,21 @@ def _get_output_cost(excess: _ExcessCost) -> int:
     return excess.output_cost
 
 
-def _is_running(request: OwnedRequest) -> bool:
-    return request.state.phase is Phase.RUNNING and not request.state.failure
-
-
-def _is_followed(request: OwnedRequest) -> bool:
+def _has_open_stream(request: OwnedRequest) -> bool:
     """Return whether output is relayed to a client now. None is before a validation."""
     return any(each.cursor.token_count for each in request.readers.streams)
 
 
-def _can_be_stopped(request: OwnedRequest) -> bool:
-    """A stop must bill the output, but a Responses stream can hold it back from a tool call on."""
-    may_hold_output = request.info.api_context and request.context.work.prompt.features.has_tools
-    return _is_followed(request) and not (may_hold_output and request.has_tool_call)
-
-
-def _is_awaited(request: OwnedRequest) -> bool:
-    """Return False for a closed stream, whose further output nobody may ever receive."""
-    return request.info.mode is Mode.BACKGROUND or bool(request.readers.waiters)
-
-
-def _can_be_withheld(request: OwnedRequest) -> bool:
-    """A batch's line could not be fetched later, and a conversation must get each of its turns."""
-    return not (_is_followed(request) or request.info.batch_id or request.info.is_turn)
-
-
-def _will_be_billed(request: OwnedRequest) -> bool:
-    return _is_running(request) and _is_awaited(request) and not _can_be_withheld(request)
+def _is_followed(request: OwnedRequest) -> bool:
+    """Return whether the output so far is billed, also if the request is stopped now."""
+    state = request.state
+    return state.phase is Phase.RUNNING and not state.failure and _has_open_stream(request)
 
 
 def _compute_known_cost(request: OwnedRequest, summary: OutcomeSummary) -> int:
-    """Return the cost of a finished request's output, or 0 if that may never be delivered."""
+    """Return the cost of a finished request's output, or 0 if that can never be delivered."""
     token_count = summary.ordered_tokens
-    if request.readers.waiters and (summary.is_completion or request.state.policy.is_streamed):
+    if summary.is_completion or _has_open_stream(request):
         token_count = min(summary.total.completion_tokens, summary.max_tokens)
     return summary.rates.compute_cost(0, 0, token_count) if summary.rates else 0
 

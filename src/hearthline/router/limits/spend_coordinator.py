@@ -56,17 +56,17 @@ _HINT_STEP = 0.75
 _HINT_INTERVAL_S = 30.0
 """The least time between two writes of costs to the registry, unless a limit needs one at once."""
 _FIRST_POLL_TIMEOUT_S = 3.0
-"""How long after a ledger's creation a delivery waits for the month's costs."""
+"""How long after a ledger's creation a completion waits for the month's costs."""
 
 
 class UnreservedCost(msgspec.Struct, frozen=True):
-    """What the delivery of an answer would add to the spend limits `quotas`."""
+    """What the commit of a completion would add to the spend limits `quotas`."""
 
     request_id: Annotated[str, msgspec.Meta(max_length=200)]
     quotas: Annotated[list[Quota], msgspec.Meta(max_length=3)]
     cost_nano_usd: int
-    reservation_id: int | None = None
-    """From its owner, which may have reported the request as running."""
+    reservation_id: int
+    """Its owner may have reported the request as running."""
 
 
 ADMIT_COST = FirstRouterMethod[UnreservedCost, list[Quota]](
@@ -133,8 +133,8 @@ class SpendCoordinator:
             ):
                 await asyncio.sleep(_POLL_CHECK_INTERVAL_S)
         now = get_time()
-        for ledger in ledgers.values() if request.reservation_id is not None else ():
-            ledger.known_costs.remove_request(request.reservation_id or 0, now)
+        for ledger in ledgers.values():
+            ledger.known_costs.remove_request(request.reservation_id, now)
         reached_quotas = [
             quota
             for quota, ledger in ledgers.items()
@@ -309,7 +309,8 @@ class SpendCoordinator:
             has_all_costs = costs.keys() >= {*all_metros, *state.metros}
             hint = 0 if has_all_costs else self._quotas.get_reached_cost(quota, month)
             ledger.add_lower_bound(period, list(costs.values()), hint, limit)
-            ledger.known_costs.add_poll(sum(each.billed for each in costs.values()), now)
+            known_cost = sum(each.billed + each.open_cost for each in costs.values())
+            ledger.known_costs.add_poll(known_cost, now, has_all_metros=all(replies))
             if is_complete:
                 ledger.settle_period(period, costs, all_metros, hint)
             ledger.polled_at = now

@@ -20,6 +20,8 @@ LEASE_DURATION_S = 20.0
 
 _NEAR_LIMIT_SHARE = 0.9
 """From this share of the limit on, a request reserves the highest count of its prompt."""
+_MAX_UNREAD_SHARE = 0.05
+"""An answer without a client or a key completes only while at most this share is unbilled."""
 _LOW_USE_SHARE = 0.5
 _LOW_USE_IDLE_TIMEOUT_S = 5.0
 """Below that share of the limit, a first allowance suffices, and costs no renewals."""
@@ -108,6 +110,10 @@ class SpendHolding(Holding):
 
     def is_near_limit(self, limit: float) -> bool:
         return self.lease.used + self.report.used >= _NEAR_LIMIT_SHARE * limit
+
+    def has_room_for_unread_answer(self, limit: float) -> bool:
+        unbilled_cost = self.lease.used + self.report.used - self.lease.billed
+        return bool(self.lease.settlement) and unbilled_cost <= _MAX_UNREAD_SHARE * limit
 
     def estimate_output_tokens(self) -> int:
         return max(DEFAULT_OUTPUT_TOKENS, math.ceil(2 * self._mean_tokens))

@@ -202,7 +202,7 @@ class TenantLimits:
         if reserved_tokens := work.info.reserved_tokens:
             self._holder.correct_request(restore_charge(work), reserved_tokens, summary.total)
         if record.reservation:
-            cost = summary.compute_held_cost() - summary.compute_excess_cost()
+            cost = summary.compute_max_cost() - summary.compute_excess_cost()
             self._report_cost(record.reservation, cost, summary.total.completion_tokens)
 
     def _report_cost(

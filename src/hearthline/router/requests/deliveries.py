@@ -5,8 +5,6 @@ from hearthline.protocol.errors import Failure
 from hearthline.router import failures
 from hearthline.router.requests.interfaces import Cursor
 
-_TENANT_CODES = [each.code for each in (failures.DELETED, *failures.SPEND_LIMIT_STOPS.values())]
-
 
 def build_receipt(outcome: Outcome, cursor: Cursor | None = None) -> Receipt | None:
     """Return None if the delivery changes nothing. A stream passes its `cursor`."""
@@ -18,12 +16,12 @@ def build_receipt(outcome: Outcome, cursor: Cursor | None = None) -> Receipt | N
 
 
 def is_stream_broken(ending: Outcome | Failure) -> bool:
-    """Return whether the system ended the stream. A delete and a spend limit are the tenant's.
+    """Return whether the system ended the stream. A delete is the tenant's.
 
     A stream that reads `CLIENT_GONE` still has its client, so its router was paused or cut off.
     """
     if isinstance(ending, Failure):
-        return ending.code not in _TENANT_CODES
+        return ending.code != failures.DELETED.code
     return ending.failure is not None and ending.failure.message == failures.CLIENT_GONE.message
 
 

@@ -8,6 +8,7 @@ from hearthline.billing.usage import OutcomeSummary
 from hearthline.journal.records import Record, Work
 from hearthline.journal.requests import RequestJournal
 from hearthline.journal.sessions import Membership
+from hearthline.protocol.errors import Failure
 from hearthline.router.admission.control import AdmissionControl
 from hearthline.router.admission.rate_limits import HedgeBudget
 from hearthline.router.admission.readiness import Readiness
@@ -46,10 +47,10 @@ class Dependencies:
         default_factory=list
     )
     """Called after the outcome's commit of an accepted request that a limit counts."""
-    outcome_checks: list[Callable[[OutcomeSummary], asyncio.Task[OutcomeSummary] | None]] = field(
+    outcome_checks: list[Callable[[OutcomeSummary], asyncio.Task[Failure | None] | None]] = field(
         default_factory=list
     )
-    """Called before the commit of a completion with a spend limit. A task can withhold it."""
+    """Called before the commit of a completion with a spend limit. A task's failure replaces it."""
     late_count_listeners: list[Callable[[asyncio.Task[OutcomeSummary]], None]] = field(
         default_factory=list
     )

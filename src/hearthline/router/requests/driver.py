@@ -35,6 +35,8 @@ from hearthline.router.requests.state import Phase, RequestState
 
 _REPLAY_POLL_INTERVAL_S = 0.02
 _MIN_RATE_SAMPLE_S = 1.0
+_MAX_RETAINED_TOKEN_BYTES = 400
+"""A completion with more for each token waits for no reader, since it would fill its node."""
 _RUNNING_TICK_INTERVAL_S = 1.0
 """The tick interval of an attempt whose first event is not overdue.
 
@@ -81,12 +83,6 @@ class OwnedRequest:
     @property
     def info(self) -> RequestInfo:
         return self.context.work.info
-
-    @property
-    def has_tool_call(self) -> bool:
-        """Whether the current attempt has begun a tool call. This scans its events."""
-        output = attempt.events if (attempt := self._attempts.current) else []
-        return any(not isinstance(e, str) and b'"tool_calls":' in e.json for e in output)
 
     def predict_tokens(self, duration_s: float) -> float:
         """Return the output after `duration_s` more at its mean rate, or 0 after the outcome."""
@@ -230,6 +226,14 @@ class OwnedRequest:
             self._dependencies.metrics.accepted.counts[""] += 1
             self._dependencies.hedge_budget.record_acceptance()
 
+    def _check_reader(self, effect: events.CheckReader, now: float) -> None:
+        attempt = self._attempts.current
+        is_large = (
+            attempt and attempt.output_bytes > _MAX_RETAINED_TOKEN_BYTES * attempt.token_count
+        )
+        if self.readers.waiters or self.is_submitter_expected or self.info.is_turn or is_large:
+            self.handle_event(events.CompletionAllowed())
+
     def _end_hold(self, effect: events.AnnounceRelease | events.Close, now: float) -> None:
         if self._hold_end:
             self._hold_end.set()
@@ -318,6 +322,7 @@ _EFFECT_HANDLERS: dict[
     events.CommitOutcome: (_JOURNAL, JournalEffects.commit_outcome),
     events.Transfer: (None, OwnedRequest._start_transfer),
     events.AnswerSubmitter: (None, OwnedRequest._answer_submitter),
+    events.CheckReader: (None, OwnedRequest._check_reader),
     events.AnnounceRelease: (None, OwnedRequest._end_hold),
     events.AnnounceMove: (None, OwnedRequest._announce_move),
     events.FailReaders: (None, OwnedRequest._fail_readers),

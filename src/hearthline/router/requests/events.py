@@ -221,6 +221,16 @@ class ClientLeft(_Value, frozen=True):
     """The submitter has left without learning the ID."""
 
 
+class CompletionAllowed(_Value, frozen=True):
+    """A completion under a spend limit has a reader, or that limit has room for an unread one."""
+
+
+class CompletionRefused(_Value, frozen=True):
+    """A spend limit has refused the result of `CommitOutcome`, and nothing was written."""
+
+    failure: Failure
+
+
 class Tick(_Value, frozen=True):
     """The periodic event on which timeouts are checked."""
 
@@ -252,6 +262,8 @@ RequestEvent: TypeAlias = (
     | OwnershipLost
     | Failed
     | ClientSeen
+    | CompletionAllowed
+    | CompletionRefused
     | ClientLeft
     | Released
     | KeyDecided
@@ -334,6 +346,10 @@ class UpdateRecord(_Value, frozen=True):
     """Whether the commit also stores what readers have seen of the abandoned attempts."""
 
 
+class CheckReader(_Value, frozen=True):
+    """Answered by `CompletionAllowed` if the completion need not wait for a reader."""
+
+
 class CommitOutcome(_Value, frozen=True):
     """Write the outcome and its bill. Answered by `Committed`."""
 
@@ -390,6 +406,7 @@ Effect: TypeAlias = (
     | Transfer
     | CreateRecord
     | UpdateRecord
+    | CheckReader
     | CommitOutcome
     | AnswerSubmitter
     | AnnounceRelease

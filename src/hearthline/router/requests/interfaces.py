@@ -240,9 +240,6 @@ class RequestService(Protocol):
         If the journal does not answer, this raises a 503, although the request may run.
         """
 
-    async def admit_delivery(self, outcome: Outcome) -> None:
-        """Raise if a spend limit withholds `outcome`. Call this before its text is written."""
-
     def report_delivery(self, info: RequestInfo, receipt: Receipt, key: KeyProof) -> None:
         """Bill what has been written to a client. No other method counts as a delivery."""
 

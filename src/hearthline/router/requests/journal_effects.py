@@ -4,13 +4,14 @@ import asyncio
 import functools
 import math
 from collections.abc import Awaitable, Callable
-from typing import Any, Protocol
+from typing import Any, Protocol, TypeVar
 
 from msgspec.structs import replace
 
 from hearthline.billing.usage import OutcomeSummary, UsageRecord
 from hearthline.journal.records import KeyStatus, Outcome, Work
 from hearthline.journal.requests import ClaimWrite, VersionedRecord
+from hearthline.protocol.errors import Failure
 from hearthline.router import failures
 from hearthline.router.requests import events
 from hearthline.router.requests.abandoned_outputs import select_abandoned_outputs, set_claim_size
@@ -29,6 +30,7 @@ from hearthline.store.interface import BATCH_DELAY_S, MAX_BATCH_DELAY_FACTOR
 
 _MAX_SHORT_REQUEST_S = 2.0
 """A shorter request's whole cost goes to its holder, which may admit the next call at once."""
+_T = TypeVar("_T")
 _NO_PROGRESS = Progress()
 _PREFILL_SHARE = 1 / 4
 """The share of the predicted first-token time for which a creation may wait for its batch."""
@@ -109,7 +111,7 @@ class JournalEffects:
         self._work_bytes = 0
         self._was_claimed = bool(context.state.revision)
         self._write: Write[Any] | None = None
-        self._recount: asyncio.Task[OutcomeSummary] | None = None
+        self._recount: asyncio.Task[Any] | None = None
         self._count: asyncio.Task[OutcomeSummary] | None = None
         """The tokenizer's count, which can outlast the wait for it in `_recount`."""
         self._timers: tuple[asyncio.TimerHandle, ...] = ()
@@ -212,12 +214,7 @@ class JournalEffects:
             is_short = outcome.finished_at - outcome.info.created_at < _MAX_SHORT_REQUEST_S
             cost = None if is_short else reservation.cost_nano_usd
             outcome = replace(outcome, has_spend_limit=not outcome.failure)
-            summary = replace(
-                summary,
-                reserved_period=reservation.period,
-                reserved_cost=cost,
-                is_keyed=state.policy.is_keyed,
-            )
+            summary = replace(summary, reserved_period=reservation.period, reserved_cost=cost)
         if not (attempt and summary.total.has_counts) or (
             attempt.may_have_been_streamed and outcome.failure
         ):
@@ -233,34 +230,38 @@ class JournalEffects:
             return
         self._count = count
         recount = dependencies.runtime.spawn_task(recounter.wait_for_count(bill, count))
-        self._await_summary(recount, functools.partial(self._check_outcome, outcome))
+        self._await_task(recount, functools.partial(self._check_outcome, outcome))
 
     def _check_outcome(self, outcome: Outcome, summary: OutcomeSummary) -> None:
         checks = self.context.dependencies.outcome_checks if outcome.has_spend_limit else ()
         for start_check in checks:
             if check := start_check(summary):
-                self._await_summary(check, functools.partial(self._write_outcome, outcome))
+                self._await_task(check, functools.partial(self._finish_check, outcome, summary))
                 return
         self._write_outcome(outcome, summary)
 
-    def _await_summary(
-        self, task: asyncio.Task[OutcomeSummary], proceed: Callable[[OutcomeSummary], None]
+    def _finish_check(
+        self, outcome: Outcome, summary: OutcomeSummary, failure: Failure | None
     ) -> None:
+        if failure:
+            self._count = None  # It is of the completion's bill.
+            self.context.handle_event(events.CompletionRefused(failure))
+        else:
+            self._write_outcome(outcome, summary)
+
+    def _await_task(self, task: asyncio.Task[_T], proceed: Callable[[_T], None]) -> None:
         self._recount, self.context.has_write = task, True
         task.add_done_callback(functools.partial(self._finish_recount, proceed))
 
     @contain_errors
-    def _finish_recount(
-        self, proceed: Callable[[OutcomeSummary], None], recount: asyncio.Task[OutcomeSummary]
-    ) -> None:
-        if self._recount and not recount.cancelled():
+    def _finish_recount(self, proceed: Callable[[Any], None], task: asyncio.Task[Any]) -> None:
+        if self._recount and not task.cancelled():
             self._recount, self.context.has_write = None, False
-            proceed(recount.result())
+            proceed(task.result())
 
     def _write_outcome(self, outcome: Outcome, summary: OutcomeSummary) -> None:
         dependencies, state = self.context.dependencies, self.context.state
         self.usage = summary.total
-        outcome = replace(outcome, is_withheld=True) if summary.is_withheld else outcome
         send = functools.partial(
             dependencies.journal.finalize_request,
             VersionedRecord(

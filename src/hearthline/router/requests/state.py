@@ -92,6 +92,8 @@ class Phase(enum.IntEnum):
     """Searching for the node of an accepted request."""
     ASSIGNING = enum.auto()
     """Committing that node."""
+    AWAITING_READER = enum.auto()
+    """Completed without a client or a key, and its commit would hold part of a spend limit."""
     FINALIZING = enum.auto()
     DONE = enum.auto()
     """The request is refused or final, or has another owner."""
@@ -520,7 +522,16 @@ def _keep_result(
 
 
 def _complete_request(state: RequestState, completion: events.Completed, now: float) -> Effects:
+    if state.record.reservation and state.needs_reader and state.record.attempt == 1:
+        state.phase, state.early_result = Phase.AWAITING_READER, completion
+        return [events.CheckReader()]
     state.phase = Phase.FINALIZING
+    return [events.CommitOutcome(completion)]
+
+
+def _commit_completion(state: RequestState, event: RequestEvent, now: float) -> Effects:
+    completion, state.early_result, state.phase = state.early_result, None, Phase.FINALIZING
+    assert isinstance(completion, events.Completed), "AWAITING_READER without a completion"
     return [events.CommitOutcome(completion)]
 
 
@@ -623,7 +634,9 @@ def _finish_assignment(state: RequestState, commit: events.Committed, now: float
     return [events.SendGrant(has_deadline=False), *_run_attempt(state, now)]
 
 
-def _fail_request(state: RequestState, event: events.Failed, now: float) -> Effects:
+def _fail_request(
+    state: RequestState, event: events.Failed | events.CompletionRefused, now: float
+) -> Effects:
     return _finalize_request(state, event.failure)
 
 
@@ -802,8 +815,14 @@ TRANSITIONS: dict[Phase, _Row] = {
         events.Tick: _check_waiting_request,
     },
     Phase.ASSIGNING: {**_DURING_WRITE, events.Committed: _finish_assignment},
+    Phase.AWAITING_READER: {
+        **_BETWEEN_WRITES,
+        events.ClientSeen: _commit_completion,
+        events.CompletionAllowed: _commit_completion,
+    },
     Phase.FINALIZING: {
         events.Committed: _finish_request,
+        events.CompletionRefused: _fail_request,
         events.WriteStalled: _limit_reader_wait,
         events.OwnershipLost: _release_ownership,
         events.EffectFailed: _handle_failed_effect,

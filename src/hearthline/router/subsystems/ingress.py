@@ -14,7 +14,6 @@ from hearthline.router.claims.voting import Voting
 from hearthline.router.forwarding.forwarder import Forwarder
 from hearthline.router.forwarding.owner import Owner
 from hearthline.router.limits.coordinator import Coordinator
-from hearthline.router.limits.delivery_limits import DeliveryLimits
 from hearthline.router.limits.holder import LeaseHolder
 from hearthline.router.limits.quotas import Quotas
 from hearthline.router.limits.running_costs import RunningCosts
@@ -149,13 +148,10 @@ class Ingress:
         limits = TenantLimits(storage.link_address, dependencies, peers, quotas, holder, repeats)
         self._jobs = storage.jobs
         self.holder = holder
-        deliveries = DeliveryLimits(
-            dependencies, storage.store, storage.objects, quotas, first_routers, holder
-        )
-        self._running_costs = RunningCosts(dependencies, requests, holder, deliveries)
+        self._running_costs = RunningCosts(dependencies, requests, holder)
         submitter = Submitter(dependencies, limits, forwarder, local)
         self.service = RouterService(
-            dependencies, tenants, limits, deliveries, submitter, forwarder, reader, repeats
+            dependencies, tenants, limits, submitter, forwarder, reader, repeats
         )
 
     def list_loops(self) -> list[Loop]:

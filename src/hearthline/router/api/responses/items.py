@@ -201,6 +201,10 @@ class OutputBuilder:
                     self._append_text_item(_MessageItem)
         return output
 
+    def open_held_items(self) -> list[StreamEvent]:
+        """Return the output that is held back. No item is done, so no client runs a tool."""
+        return [event for item in self._items if not item.status for event in item.open()]
+
     def close_items(self, status: str) -> list[StreamEvent]:
         unclosed = [item for item in self._items if item.status in (None, "in_progress")]
         return [event for item in unclosed for event in item.close(status)]

@@ -16,6 +16,7 @@ from hearthline.router.api.errors import render_error
 from hearthline.router.api.responses.items import OutputBuilder, StreamEvent
 from hearthline.router.api.responses.translation import SAMPLING_SETTINGS, Context, Settings
 from hearthline.router.api.timing import add_timing
+from hearthline.router.failures import is_spend_limit_stop
 from hearthline.router.requests.interfaces import PartialOutput
 from hearthline.router.requests.token_estimates import estimate_output_tokens
 
@@ -71,7 +72,10 @@ class ResponsesRenderer:
         if not is_final:
             return _render_frame(error, self._next_number - 1, failure.attempt)
         failed = ("response.failed", {"response": _render_failed(self._info, failure)})
-        return self._render_frames([failed, error], failure.attempt)
+        # A spend limit has counted all output of the stream, so all of it must be billed.
+        builder = self._builder if is_spend_limit_stop(failure) else None
+        held_events = builder.open_held_items() if builder else []
+        return self._render_frames([*held_events, failed, error], failure.attempt)
 
     def _get_builder(self, attempt: int) -> OutputBuilder:
         if self._builder is None:
