@@ -12,4 +12,4 @@
 
 **Test:** `tests/registry/test_repair.py`, `tests/operations/test_registry_on_s3.py`
 
-**Cost:** Routers of 0.9.0 neither confirm such a revocation nor apply the relayed entry, so the command exits 1 and must be repeated. The loss of a journal during the outage loses it in that metro.
+**Cost:** Routers of 0.9.0 neither confirm such a revocation nor apply the relayed entry, so the command exits 1 and must be repeated. [K2400](K2400.md) covers the loss of a journal during the outage.

@@ -17,7 +17,7 @@ from hearthline.testbed.scenario import Metro
 from hearthline.testbed.simulator.credentials import ROOT_SIGNING_KEY
 from hearthline.testbed.simulator.objects import MemoryObjectStore
 from hearthline.testbed.simulator.scheduler import ProcessState
-from tests.support.journal_simulation import call_router, run_script
+from tests.support.journal_simulation import call_router, restore_database, run_script
 from tests.support.registry import (
     OPERATOR_KEY,
     append_changes,
@@ -181,6 +181,51 @@ def test_key_is_revoked_without_the_object_store_and_the_log_gets_that_later():
             assert {check_key(cluster, each) for each in east_ids} == {401}
         assert check_key(cluster, "west-router-0") == 401
         assert not cluster.routers[east_ids[0]].router.registry.pending_revocations
+
+    run_script(cluster, run_steps)
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+@pytest.mark.parametrize("has_backup", [False, True])
+def test_revocation_without_the_object_store_outlasts_a_restore(has_backup, is_restarted):
+    """K2400. Only the first router has a mirror, and the last misses the revocation."""
+    cluster, copies = create_cluster(), MemoryObjectStore()
+    entry = encode_entry([RevokeKey(KEY_HASH)], Position(), ROOT_SIGNING_KEY, b"", 0)
+    first_id, second_id, last_id = cluster.routers
+
+    def load_entries(router):
+        return router.registry.revocations.load_entries(copies)
+
+    async def run_steps():
+        await call_router(cluster, first_id, load_entries)
+        await commit_change(cluster, first_id, AddKey("tenant", KEY_HASH))
+        await asyncio.sleep(2)
+        (journal,) = cluster.journals.values()
+        backup = dict(journal.database.entries) if has_backup else {}
+        cluster.object_service.state = ProcessState.DEAD
+        cluster.routers[last_id].pause()
+        await call_router(cluster, second_id, lambda r: r.registry.revocations.revoke_key(entry))
+        for router_id in cluster.routers if is_restarted else ():
+            cluster.routers[router_id].kill()
+        restore_database(journal.database, backup)
+        if is_restarted:
+            for router in cluster.routers.values():
+                router.start()
+            await asyncio.sleep(0.1)
+            await call_router(cluster, first_id, load_entries)
+        else:
+            cluster.routers[last_id].resume()
+        for _ in range(200):
+            await asyncio.sleep(0.05)
+            assert check_key(cluster, first_id) != 200
+        assert 200 not in {check_key(cluster, each) for each in cluster.routers}
+        cluster.object_service.state = ProcessState.RUNNING
+        await asyncio.sleep(15)
+        for router_id, simulated in cluster.routers.items():
+            assert check_key(cluster, router_id) == 401
+            assert not simulated.router.registry.pending_revocations
+        await call_router(cluster, first_id, load_entries)
+        assert not cluster.routers[first_id].router.registry.pending_revocations
 
     run_script(cluster, run_steps)
 

@@ -24,7 +24,7 @@ class LogMirror:
     def __init__(self, log: RegistryLog, objects: ObjectStore, copies: ObjectStore) -> None:
         self._log = log
         self._objects = objects
-        self._copies = copies
+        self.copies = copies
         self._position = Position()
         """The position after the entries of `copies` that this process has read or written."""
         self._lock = asyncio.Lock()
@@ -49,7 +49,7 @@ class LogMirror:
         """
         lost: list[tuple[str, bytes]] = []
         for path in map(get_entry_path, reversed(range(await self._count_copies()))):
-            if not (copy := await self._copies.get_object(path)):
+            if not (copy := await self.copies.get_object(path)):
                 return
             if stored := await self._objects.get_object(path):
                 if lost and stored.data == copy.data:
@@ -65,7 +65,7 @@ class LogMirror:
             page = paths[start : start + _RESTORE_BATCH_COUNT]
             stored_objects = await map_concurrently(self._objects.get_object, page)
             for path, stored in zip(page, stored_objects, strict=True):
-                copy = await self._copies.get_object(path)
+                copy = await self.copies.get_object(path)
                 if copy and not (stored and stored.data == copy.data):
                     entries[path] = copy.data
         return entries
@@ -73,12 +73,12 @@ class LogMirror:
     async def delete_copies(self, paths: Iterable[str]) -> None:
         async with self._lock:
             for path in paths:
-                await self._copies.delete_object(path)
+                await self.copies.delete_object(path)
             self._position, self.problem = Position(), ""
 
     async def _count_copies(self) -> int:
         last_path = ""
-        while infos := await self._copies.list_objects(ENTRY_DIRECTORY, last_path):
+        while infos := await self.copies.list_objects(ENTRY_DIRECTORY, last_path):
             last_path = infos[-1].path
         return int(last_path.rpartition("/")[2]) + 1 if last_path else 0
 
@@ -107,7 +107,7 @@ class LogMirror:
         paths = [get_entry_path(number) for number in reversed(range(start_number, end_number))]
         stored_objects, lost = await map_concurrently(self._objects.get_object, paths), []
         for path, stored in zip(paths, stored_objects, strict=True):
-            if not (copy := await self._copies.get_object(path)):
+            if not (copy := await self.copies.get_object(path)):
                 raise RegistryError(f"this router's mirror has lost {path}")
             if not stored:
                 lost.append((path, copy.data))
@@ -132,11 +132,11 @@ class LogMirror:
             await map_concurrently(create_entry, group)
 
     async def _copy_entry(self, number: int, data: bytes | None) -> bytes:
-        if copy := await self._copies.get_object(path := get_entry_path(number)):
+        if copy := await self.copies.get_object(path := get_entry_path(number)):
             return copy.data
         if data is None:
             if not (stored := await self._objects.get_object(path)):
                 raise ObjectStoreUnavailableError(f"{path} was lost before this router copied it")
             data = stored.data
-        await self._copies.create_object(path, data)
+        await self.copies.create_object(path, data)
         return data

@@ -161,6 +161,8 @@ class RegistryFollower:
                     await asyncio.sleep(SESSION_TIMEOUT_S)
 
     async def run(self, jobs: JobRunner) -> None:
+        if self.mirror:
+            await self.revocations.load_entries(self.mirror.copies)
         async with asyncio.TaskGroup() as group:
             group.create_task(self._reader.run())
             await self._reader.has_read.wait()
@@ -173,7 +175,7 @@ class RegistryFollower:
             group.create_task(self._writer.repeat_snapshots(jobs))
             group.create_task(self._write_segments(jobs))
             group.create_task(self.repair.check_entries(jobs))
-            group.create_task(self.revocations.remove_entries(jobs))
+            group.create_task(self.revocations.synchronize_entries(jobs))
             if self.mirror:
                 group.create_task(self.mirror.run())
             group.create_task(self._rebuild_after_revocations())

@@ -1,12 +1,18 @@
-"""Revocations of API keys that a metro enforces from its journal, until the log has them."""
+"""Revocations of API keys that a metro enforces from its journal, until the log has them.
+
+Each router also keeps them in memory and beside its mirror, because a journal can be restored.
+"""
 
 import asyncio
 import contextlib
+import itertools
+from collections import ChainMap
 from collections.abc import Mapping
 
+from hearthline.archive.encoding import decode_object, encode_object
 from hearthline.jobs import JobRunner
 from hearthline.journal.sessions import SESSION_TIMEOUT_S, Membership, read_members
-from hearthline.objects.interface import ObjectStoreUnavailableError
+from hearthline.objects.interface import ObjectStore, ObjectStoreUnavailableError
 from hearthline.registry.cache import RegistryCache
 from hearthline.registry.changes import RevokeKey
 from hearthline.registry.entries import RelayRevocations, SigningKey, verify_entry
@@ -15,12 +21,16 @@ from hearthline.registry.state import KEY_ID_LENGTH, RegistryError
 from hearthline.router.registry.cache_reader import CacheReader
 from hearthline.router.rpc.methods import Method, PeerUnavailableError
 from hearthline.router.rpc.peers import Peers
+from hearthline.storage_errors import StorageError
 from hearthline.store.interface import Store, StoreUnavailableError
 
 MAX_PENDING_COUNT = 256
 """Each heartbeat reads them."""
 
+_MAX_COPIED_COUNT = 2 * MAX_PENDING_COUNT
+"""A restored journal can accept new entries before the earlier ones have returned to it."""
 _RELAY_INTERVAL_S = 1.0
+_COPY_PATH = "registry/pending-revocations"
 _CHECK_REVOCATION = Method[str, bool]("check_revocation", str, bool)
 """Makes a router read the cache, and returns whether it then refuses the key with this hash."""
 
@@ -46,12 +56,18 @@ class PendingRevocations:
         self._peers = peers
         self._key = key
         self._refused_hashes: set[str] = set()
+        self._copied_entries: dict[str, bytes] = {}
+        """The entries that this router has seen, and that the log has not accepted or refused."""
+        self._saved_entries: dict[str, bytes] = {}
+        self._copies: ObjectStore | None = None
+        self._save_lock = asyncio.Lock()
         peers.register_handler(_CHECK_REVOCATION, self._check_revocation)
 
     @property
     def entries(self) -> Mapping[str, bytes]:
         """The signed entries, by key hash."""
-        return self._reader.state.head.pending_revocations if self._reader.state else {}
+        cached = self._reader.state.head.pending_revocations if self._reader.state else {}
+        return ChainMap(cached, self._copied_entries) if self._copied_entries else cached
 
     @property
     def problem(self) -> str:
@@ -59,6 +75,14 @@ class PendingRevocations:
         hashes = [e for e in self.entries if e in self._refused_hashes and not is_revoked(e)]
         command = f"key revoke {hashes[0][:KEY_ID_LENGTH]}" if hashes else ""
         return command and f"the log refuses a revocation from an outage; repeat `{command}`"
+
+    async def load_entries(self, copies: ObjectStore) -> None:
+        """Add the entries that an earlier process has saved in `copies`, and save them there."""
+        self._copies = copies
+        with contextlib.suppress(StorageError):  # The journal and other routers have them too.
+            if stored := await copies.get_object(_COPY_PATH):
+                self._saved_entries = decode_object(_COPY_PATH, stored.data, dict[str, bytes])
+                self._copied_entries = self._saved_entries | self._copied_entries
 
     async def append_entries(self) -> None:
         """Append the entries to the log. Call it before a list that may revoke their signers."""
@@ -86,13 +110,15 @@ class PendingRevocations:
             if not await self._ask_routers(key_hash):
                 raise StoreUnavailableError("a router that has a session does not confirm it")
 
-    async def remove_entries(self, jobs: JobRunner) -> None:
-        """Remove from the cache the entries that the log has, until cancelled."""
+    async def synchronize_entries(self, jobs: JobRunner) -> None:
+        """Keep in the cache and in this router's copy what the log lacks, until cancelled."""
+
+        async def run_pass() -> None:
+            await self._copy_entries()
+            await self._update_cache()
+
         await jobs.run_job(
-            "pending_revocations",
-            self._remove_cached_entries,
-            _RELAY_INTERVAL_S,
-            is_assigned=lambda: self.entries and self._membership.is_first_member,
+            "pending_revocations", run_pass, _RELAY_INTERVAL_S, is_assigned=lambda: self.entries
         )
 
     async def _relay_entry(self, key_hash: str) -> None:
@@ -105,12 +131,36 @@ class PendingRevocations:
             except RegistryError:
                 self._refused_hashes.add(key_hash)
 
-    async def _remove_cached_entries(self) -> None:
+    async def _copy_entries(self) -> None:
+        """Omit the refused entries, so that a restore removes those that a router has forged."""
+        async with self._save_lock:
+            is_revoked, refused_hashes = self._log.current.is_fully_revoked, self._refused_hashes
+            items = (*self._copied_entries.items(), *self.entries.items())
+            unique = {h: data for h, data in items if not (is_revoked(h) or h in refused_hashes)}
+            entries = self._copied_entries = dict(
+                itertools.islice(unique.items(), _MAX_COPIED_COUNT)
+            )
+            if (copies := self._copies) and entries != self._saved_entries:
+                with contextlib.suppress(StorageError):  # A full disk must not block a revocation.
+                    stored, data = await copies.get_object(_COPY_PATH), encode_object(entries)
+                    if await copies.write_object(_COPY_PATH, data, stored and stored.version):
+                        self._saved_entries = entries
+
+    async def _update_cache(self) -> None:
+        """Add the entries that a restore has dropped, and remove those that the cached log has."""
         state, log = await self._cache.read_state(), self._log
-        pending = state.head.pending_revocations
-        remaining = {h: data for h, data in pending.items() if not log.current.is_fully_revoked(h)}
-        if remaining != pending and state.head.position == log.position:
-            await self._cache.write_revocations(state, remaining)
+        pending, registry = state.head.pending_revocations, log.current
+        if log.position.number < state.head.position.number:
+            return
+        updated = {
+            key_hash: data
+            for key_hash, data in self._copied_entries.items()
+            if key_hash in registry.api_keys or key_hash in registry.revoked_keys
+        } | pending
+        if state.head.position == log.position:
+            updated = {h: data for h, data in updated.items() if not registry.is_fully_revoked(h)}
+        if updated != pending:
+            await self._cache.write_revocations(state, updated)
 
     async def _ask_routers(self, key_hash: str) -> bool:
         async def ask_router(address: str) -> bool:
@@ -126,4 +176,5 @@ class PendingRevocations:
     async def _check_revocation(self, key_hash: str) -> bool:
         with contextlib.suppress(StoreUnavailableError, ObjectStoreUnavailableError):
             await self._reader.read_cache()
+        await self._copy_entries()
         return key_hash in self.entries or self._log.current.is_fully_revoked(key_hash)
