@@ -30,22 +30,30 @@ A response's text expires, and with it the name of its conversation. So its metr
 
 ## An SDK's automatic retry
 
-OpenAI's SDKs send no idempotency key, but mark a retry with `x-stainless-retry-count`. An equal body alone is no evidence: a user can say "yes" twice, and the second call can fail once.
+**The rule: a call gets only the turn that it has created, or that has its idempotency key.**
+
+OpenAI's SDKs send no key, but mark a retry with `x-stainless-retry-count`. That does not say which call it repeats.
+A client can give up, and the first try of the next equal call ("continue") can be lost. The routers then get the same bytes as for a retry of the first call.
 
 | A marked retry gets the result of | Result |
 |---|---|
-| No call, as in 0.9.0 | Each router's death appends and bills its running turns twice |
+| No call, as in 0.9.0 | Each router's death appends and bills its running turns twice ([K1233](bugs/K1233.md)) |
 | Any of 16 equal calls within 30 s, on a new connection | A long `retry-after` closed the connection, and a new turn got an old answer ([K1740](bugs/K1740.md)) |
 | The last call, while it runs, or for 4 s on a new connection | Still wrong for two equal calls in a row, and for concurrent ones ([K1821](bugs/K1821.md)) |
 | A call whose reply, by a cookie, the client has not received | Not built. Node's `fetch` keeps no cookies, a new client has none, and concurrent calls share one |
-| **A turn that no call has claimed in the document** | Chosen |
+| A turn that no call has claimed in the document (a0797e44) | Each disclosure of a turn needed a write. In an outage, a call got an earlier answer ([K2360](bugs/K2360.md), [K2395](bugs/K2395.md)) and a list failed ([K2396](bugs/K2396.md)) |
+| The same, with the claim in the response's metro | Not built. In K2395 that metro is the one that is down |
+| **No call. Instead, the first try does not complete without its client** | Chosen |
 
-A wrong answer is worse than a duplicate, so the router no longer guesses. A turn's own call claims it in the write that appends it, at no further cost. A retry waits for an equal unclaimed turn, gives its call 2 s, and then claims it.
-The conditional write decides, so neither a timer nor a paused router can give one turn to two calls. A call that loses gets a retryable 503.
-A retry must arrive within 8 s of the turn's end, because after 10 s a call that cannot write discloses the turn's ID ([K2360](bugs/K2360.md)).
+`tests/simulator/test_retry_model.py` interleaves equal calls, lost tries, retries and faults, and marks each call with a deadline of its own. With claims, a call got another call's turn in 7 of 100 seeds. Now none of 300 fails.
 
-This covers the seconds for which a turn runs, on any connection and router. It gives up the milliseconds between the last write and the reply's arrival, where no evidence exists ([K1741](bugs/K1741.md)).
-In the sweep, that is one fault at one call for each of three operations. The other cost is that the retry of a refused call waits for equal running turns.
+A blocking turn without a key used to be committed, appended and billed although its only client was gone. Its owner now keeps the completion in memory (`Phase.AWAITING_READER`) unless a call waits for it, until a client asks by ID.
+If none does, the existing timeout of 30 s without a reader cancels it, unbilled. The journal's one outcome decides, so every router and every read agree, and the retry's time and body do not matter. A read of the conversation does not count as a client.
+
+It costs the first try's GPU time. A client that has got 503 with the ID must fetch it within those 30 s, or send the turn again. A call whose router was paused for longer gets a retryable 503.
+
+A turn is still appended twice if the router fails, or the reply is lost, after the outcome's commit ([K1741](bugs/K1741.md)). In the sweep that is an exit at five points of a turn, and with claims it was one.
+They span the tens of milliseconds of the append. A turn that has moved is exempt from the timeout, and so from this rule.
 
 ## Long chains
 

@@ -2053,6 +2053,11 @@ components:
           description: |
             The batch may have been created. List the batches before you retry, or use an
             `Idempotency-Key`.
+        - const: turn_unconfirmed
+          x-statuses: [503]
+          description: |
+            The turn may have started. List the conversation's items before you retry, or use an
+            `Idempotency-Key`.
         - const: no_capacity
           x-statuses: [503]
           x-outcome: true

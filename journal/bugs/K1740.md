@@ -10,8 +10,8 @@
 
 **Cause:** The router guessed from a retry's connection and time whether the earlier call's reply had been lost.
 
-**Fix:** A retry gets only a turn that [no call has claimed](../owed-conversation-work.md#an-sdks-automatic-retry), and never an addition.
+**Fix:** A retry is a new call, and gets no other call's turn. That [rule](../owed-conversation-work.md#an-sdks-automatic-retry) has replaced all guessing.
 
-**Cost:** A reply that is lost after the last write is no longer recognized ([K1741](K1741.md)).
+**Cost:** A reply that is lost after the commit is no longer recognized ([K1741](K1741.md)).
 
 **Test:** `tests/simulator/test_sdk_retries.py`

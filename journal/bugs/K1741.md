@@ -4,7 +4,7 @@
 
 **Rank:** 2
 
-**Issue:** If the reply to a turn or an addition without a key is lost after its last write, the SDK's retry appends it again
+**Issue:** If a turn or an addition without a key has completed, or the turn has moved, and then its router fails or its reply is lost, the SDK's retry appends it again
 
 **Workaround:** Send an `Idempotency-Key`, as the project's client does
 
@@ -15,4 +15,4 @@ The routers receive the same bytes in both runs, but one retry must add nothing 
 
 **Test:** `tests/api/test_conversation_store.py::test_retry_on_a_pooled_connection_adds_nothing_twice`
 
-**Failed attempts:** Two versions guessed from the retry's connection and time. Both gave calls another call's result ([K1740](K1740.md), [K1821](K1821.md)), which is worse, and were removed.
+**Failed attempts:** Three versions guessed which call a retry repeats. Each gave calls another call's result ([K1740](K1740.md), [K1821](K1821.md), [K2395](K2395.md)), which is worse, and was removed.

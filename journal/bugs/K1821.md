@@ -10,8 +10,6 @@
 
 **Cause:** A retry joined an equal pending turn, although that turn's own call was still connected.
 
-**Fix:** Only the call that [claims a turn](../owed-conversation-work.md#an-sdks-automatic-retry) in the document returns it.
+**Fix:** A retry is a new call, and gets no other call's turn. That [rule](../owed-conversation-work.md#an-sdks-automatic-retry) has replaced all guessing.
 
-**Cost:** Such a retry starts after the equal turns have ended, and sees them in its history.
-
-**Test:** `tests/simulator/test_sdk_retries.py::test_retry_of_a_refused_call_is_not_taken_for_an_equal_concurrent_turn`, and `test_no_two_calls_get_one_turn`
+**Test:** `tests/simulator/test_sdk_retries.py::test_retry_of_a_refused_call_is_not_taken_for_an_equal_concurrent_turn`, and `tests/simulator/test_retry_model.py`

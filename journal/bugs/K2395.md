@@ -1,19 +1,17 @@
-# K2395: A retry can get a turn whose ID an outage has disclosed
+# K2395: A retry could get a turn whose ID an outage had disclosed
 
-**Status:** partly fixed
+**Status:** fixed
 
 **Rank:** 2
 
-**Issue:** If a turn without a key gets 503 with its ID while its conversation is unreachable, and nobody fetches it, the SDK's retry of an equal later call can get it until 8 s after its end
-
-**Workaround:** Send an `Idempotency-Key`, or fetch the response before the next turn
-
 **Found by:** an independent model-run test of the fix of [K2360](K2360.md)
 
-**Cause:** The call that discloses the ID cannot write its claim.
+**Symptom:** A turn without a key got 503 with its ID while its conversation's metro was down. The SDK's retry of an equal later call got that turn's ID and answer, and never ran.
 
-**Fix:** A fetch or a cancel that returns the completed turn claims it too.
+**Cause:** A retry got any equal turn that no call had claimed, and the call that disclosed the ID could not write its claim.
 
-**Test:** `tests/simulator/test_sdk_retries.py::test_retry_does_not_get_a_turn_that_was_disclosed_in_an_outage`
+**Fix:** A retry is a new call, and gets no other call's turn. That [rule](../owed-conversation-work.md#an-sdks-automatic-retry) has replaced all guessing.
 
-**Failed attempts:** Omitting the ID from every such error made accepted turns look refused ([K2360](K2360.md)). A claim in the response's own metro has not been tried.
+**Failed attempts:** A fetch claimed the turn, which left every turn that nobody fetched.
+
+**Test:** `tests/simulator/test_sdk_retries.py::test_retry_does_not_get_a_turn_that_was_disclosed_in_an_outage`, and `tests/simulator/test_retry_model.py`

@@ -427,7 +427,7 @@ def test_turn_whose_release_is_unknown_gets_no_id_before_its_refusal(key):
             response = await client.fleet.call_until_success(ENTRY_ROUTER, "GET", path)
             assert response["status"] != "failed"
         else:
-            assert reply.is_retryable
+            assert reply.is_retryable if key else reply.body["error"]["code"] == "turn_unconfirmed"
             arguments = ENTRY_ROUTER, "POST", "responses"
             body = build_turn(client.conversation_id, SECRET, background=True)
             await client.fleet.call_until_success(*arguments, body, key=key)

@@ -1,7 +1,6 @@
-"""An SDK's retry of a turn without a key gets only a turn that no other call returns."""
+"""An SDK's retry of a turn without a key is a new call. See also `test_retry_model.py`."""
 
 import asyncio
-import random
 from unittest.mock import AsyncMock
 
 import pytest
@@ -9,14 +8,14 @@ import pytest
 from hearthline.protocol.errors import RequestError
 from hearthline.router import failures
 from hearthline.router.api.conversations.store import DocumentStore
-from hearthline.router.api.responses.endpoints import ResponsesEndpoints
 from hearthline.router.forwarding.remote import RemoteHandle
 from hearthline.router.lookup.reader import RequestReader
+from hearthline.router.requests.state import READER_TIMEOUT_S
 from hearthline.testbed.simulator.scheduler import ProcessState
 from tests.support.conversation_client import TURN, Client
-from tests.support.expected_failures import expect_failure
 from tests.support.sweep.conversations import SECRET, build_items, build_turn
 from tests.support.sweep.fleet import ENTRY_ROUTER, METRO_ROUTERS
+from tests.support.sweep.money import check_bills
 
 RETRY_HEADERS = {"x-stainless-retry-count": 1}
 
@@ -54,7 +53,7 @@ def test_retry_of_a_lost_addition_is_not_taken_for_the_equal_one_before_it():
 
 
 def test_retry_of_a_refused_call_is_not_taken_for_an_equal_concurrent_turn():
-    """K1821. The wait for that turn must not use up the retry's deadline."""
+    """K1821."""
     client = Client()
 
     async def run_steps():
@@ -67,58 +66,59 @@ def test_retry_of_a_refused_call_is_not_taken_for_an_equal_concurrent_turn():
     client.run(run_steps)
 
 
-@pytest.mark.parametrize("delay_s", [0.5, 8])
-def test_retries_share_the_turns_of_a_dead_router(delay_s):
-    """After 8 s they have ended."""
+async def interrupt_turns(client, router_id, count=1):
+    calls = [start_turn(client, router_id) for _ in range(count)]
+    await asyncio.sleep(1)
+    client.fleet.restart_router(router_id)
+    assert [each.status for each in await asyncio.gather(*calls)] == [0] * count
+
+
+@pytest.mark.parametrize("router_id", [METRO_ROUTERS[0], ENTRY_ROUTER])
+@pytest.mark.parametrize("delay_s", [0.5, 8, 20, 60])
+def test_turns_of_a_dead_router_are_appended_and_billed_only_for_their_retries(router_id, delay_s):
+    """K1233. After 8 s the first tries have generated their answers."""
     client = Client()
 
     async def run_steps():
-        calls = [start_turn(client, METRO_ROUTERS[0]) for _ in range(2)]
-        await asyncio.sleep(1)
-        client.cluster.routers[METRO_ROUTERS[0]].kill()
-        assert [each.status for each in await asyncio.gather(*calls)] == [0, 0]
-        await asyncio.sleep(delay_s)
+        await interrupt_turns(client, router_id, 2)
+        await asyncio.sleep(delay_s + 2 * (router_id == ENTRY_ROUTER))
         router_ids = ENTRY_ROUTER, METRO_ROUTERS[1]
         retries = [start_turn(client, each, headers=RETRY_HEADERS) for each in router_ids]
-        assert len({each.body["id"] for each in await asyncio.gather(*retries)}) == 2
-        assert await client.list_texts() == 2 * TURN
+        response_ids = {each.body["id"] for each in await asyncio.gather(*retries)}
+        assert len(response_ids) == 2
+        for _ in range(10):  # A read of the conversation must not pass for the turns' client.
+            assert await client.list_texts() == 2 * TURN
+            await asyncio.sleep(5)
+        await check_bills(client.fleet, dict.fromkeys(response_ids, 64))
 
     client.run(run_steps)
 
 
-@pytest.mark.parametrize("between", ["turn", "addition", "read", "pause"])
-def test_turn_whose_client_gave_up_is_not_given_to_a_later_call(between):
+def test_retry_adds_one_turn_after_another_call_has_added_an_item():
+    """K2364."""
     client = Client()
 
     async def run_steps():
-        start_turn(client, METRO_ROUTERS[0])
-        await asyncio.sleep(1)
-        client.cluster.routers[METRO_ROUTERS[0]].kill()
-        await asyncio.sleep(15 if between == "pause" else 6)
-        if between == "turn":
-            await client.create_turn("other")
-        elif between == "read":
-            assert await client.list_texts() == TURN
-        elif between == "addition":
-            await client.fleet.call(ENTRY_ROUTER, "POST", f"{client.path}/items", build_items("a"))
-        await start_turn(client, ENTRY_ROUTER, headers=RETRY_HEADERS)
-        assert (await client.list_texts()).count(SECRET) == 2
-
-    client.run(run_steps)
-
-
-@expect_failure("K2364: the other item may as well be from the client that gave up")
-def test_retry_gets_its_turn_after_another_call_has_added_an_item():
-    client = Client()
-
-    async def run_steps():
-        start_turn(client, METRO_ROUTERS[0])
-        await asyncio.sleep(1)
-        client.cluster.routers[METRO_ROUTERS[0]].kill()
+        await interrupt_turns(client, METRO_ROUTERS[0])
         await asyncio.sleep(6)
         await client.fleet.call(ENTRY_ROUTER, "POST", f"{client.path}/items", build_items("a"))
         await start_turn(client, ENTRY_ROUTER, headers=RETRY_HEADERS)
-        assert (await client.list_texts()).count(SECRET) == 1
+        await asyncio.sleep(40)
+        assert await client.list_texts() == ["a", *TURN]
+
+    client.run(run_steps)
+
+
+def test_turn_completes_for_a_client_that_waits_while_its_owner_dies():
+    client = Client()
+
+    async def run_steps():
+        turn = start_turn(client, ENTRY_ROUTER)
+        await asyncio.sleep(1)
+        routers = (client.cluster.routers[each] for each in METRO_ROUTERS)
+        next(each for each in routers if each.router.requests.by_id).kill()
+        assert (await turn).status == 200
+        assert await client.list_texts() == TURN
 
     client.run(run_steps)
 
@@ -146,17 +146,14 @@ def test_retry_does_not_get_a_turn_whose_id_an_error_has_disclosed(monkeypatch, 
     client.run(run_steps)
 
 
-@pytest.mark.parametrize(
-    "is_fetched",
-    [True, pytest.param(False, marks=expect_failure("K2395: the error's call could not write"))],
-)
+@pytest.mark.parametrize("is_fetched", [True, False])
 def test_retry_does_not_get_a_turn_that_was_disclosed_in_an_outage(monkeypatch, is_fetched):
+    """K2395."""
     client = Client()
 
     async def run_steps():
         error = RequestError(failures.METRO_UNAVAILABLE)
         monkeypatch.setattr(RemoteHandle, "wait_for_outcome", AsyncMock(side_effect=error))
-        monkeypatch.setattr(ResponsesEndpoints, "_close_call", AsyncMock())
         first_id = (await start_turn(client, ENTRY_ROUTER)).body["error"]["request_id"]
         monkeypatch.undo()
         if is_fetched:
@@ -167,23 +164,25 @@ def test_retry_does_not_get_a_turn_that_was_disclosed_in_an_outage(monkeypatch, 
     client.run(run_steps)
 
 
-def test_call_whose_turn_a_retry_has_claimed_gets_a_retryable_error():
+@pytest.mark.parametrize("pause_s", [10, 60])
+def test_call_at_a_paused_router_gets_its_turn_or_a_retryable_error(pause_s):
     client = Client()
 
     async def run_steps():
-        first = start_turn(client, METRO_ROUTERS[0])
+        turn = start_turn(client, METRO_ROUTERS[0])
         await asyncio.sleep(1)
         client.cluster.routers[METRO_ROUTERS[0]].pause()
-        assert (await start_turn(client, METRO_ROUTERS[1], headers=RETRY_HEADERS)).status == 200
+        await asyncio.sleep(pause_s)
         client.cluster.routers[METRO_ROUTERS[0]].resume()
-        assert (await first).is_retryable
-        assert await client.list_texts() == TURN
+        reply, is_completed = await turn, pause_s < READER_TIMEOUT_S
+        assert reply.status == 200 if is_completed else reply.is_retryable
+        assert await client.list_texts() == (TURN if is_completed else [])
 
     client.run(run_steps)
 
 
-@pytest.mark.parametrize("field", ["stream", "background"])
-def test_retry_gets_the_turn_whose_release_had_no_reply(monkeypatch, field):
+@pytest.mark.parametrize("field", ["stream", "background", "store"])
+def test_turn_whose_release_had_no_reply_is_not_retried(monkeypatch, field):
     """K1104."""
     retry_query, client = RequestReader._retry_query, Client()
 
@@ -194,38 +193,16 @@ def test_retry_gets_the_turn_whose_release_had_no_reply(monkeypatch, field):
 
     async def run_steps():
         monkeypatch.setattr(RequestReader, "_retry_query", lose_reply)
-        assert (await client.create_turn(**{field: True})).is_retryable
-        assert (await client.create_turn(headers=RETRY_HEADERS, **{field: True})).status == 200
+        reply = await client.create_turn(**{field: True})
+        assert (reply.body["error"]["code"], reply.is_retryable) == ("turn_unconfirmed", False)
         await asyncio.sleep(5)
         assert await client.list_texts() == TURN
 
     client.run(run_steps)
 
 
-@pytest.mark.parametrize("seed", range(6))
-def test_no_two_calls_get_one_turn(seed):
-    rng, client = random.Random(seed), Client()
-
-    async def create_turn():
-        await asyncio.sleep(rng.uniform(0, 6))
-        headers = {"x-stainless-retry-count": rng.randrange(3)}
-        return await start_turn(client, rng.choice([ENTRY_ROUTER, *METRO_ROUTERS]), headers=headers)
-
-    async def run_steps():
-        calls = asyncio.gather(*(create_turn() for _ in range(8)))
-        await asyncio.sleep(rng.uniform(1, 5))
-        router = client.cluster.routers[rng.choice(METRO_ROUTERS)]
-        router.pause()
-        await asyncio.sleep(rng.uniform(0, 12))
-        router.resume()
-        response_ids = [each.body["id"] for each in await calls if each.status == 200]
-        assert len(response_ids) == len(set(response_ids)) > 1
-
-    client.run(run_steps)
-
-
-@expect_failure("K2396: the list must first write that the turn has been seen")
 def test_items_are_listed_after_a_crash_while_the_store_refuses_writes(monkeypatch):
+    """K2396."""
     client = Client()
 
     async def run_steps():

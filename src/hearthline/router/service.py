@@ -37,7 +37,6 @@ class RouterService:
         self.create_conversation_id = reader.create_conversation_id
         self.call_conversation = reader.call_conversation
         self.call_turn = reader.call_turn
-        self.open_repeat = repeats.create_handle
         self.release_request = reader.release_request
         self.is_in_lost_metro = reader.is_in_lost_metro
         self.report_delivery = reader.report_delivery

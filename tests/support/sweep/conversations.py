@@ -116,7 +116,8 @@ class CreateTurn(ConversationOperation):
 
     key = None
     fields = ()
-    last_write = CallId("objects write conversations", 2)
+    last_write = CallId("router submit", 0)  # It returns the committed outcome.
+    calls_before_reply = CallId("router query POLL", 0), CallId("objects write conversations", 2)
 
     async def run(self):
         body = build_turn(self.conversation_id, SECRET, **dict(self.fields))
@@ -148,7 +149,7 @@ class CreateTurn(ConversationOperation):
 class CreateKeyedStream(CreateTurn):
     key = "key"
     fields = (("stream", True),)
-    last_write = None
+    last_write, calls_before_reply = None, ()
 
 
 class CreateBackgroundTurn(CreateTurn):
@@ -156,14 +157,14 @@ class CreateBackgroundTurn(CreateTurn):
 
     router_id = METRO_ROUTERS[0]
     fields = (("background", True),)
-    last_write = CallId("journal write record", 0)
+    last_write, calls_before_reply = CallId("journal write record", 0), ()
 
 
 class RepeatKeyedTurn(CreateTurn):
     """The concurrent call repeats the turn. Each appended turn is billed and paid once."""
 
     key = "key"
-    last_write = None
+    last_write, calls_before_reply = None, ()
     stride_factor = 4
 
     async def run_concurrently(self):
@@ -182,7 +183,7 @@ class CancelTurn(CreateTurn):
     """A cancelled turn adds nothing, and the conversation's delete erases it."""
 
     call_pattern = f"{ConversationOperation.call_pattern}|journal write .*outcome"
-    last_write = None
+    last_write, calls_before_reply = None, ()
     stride_factor = 4
 
     async def prepare(self):
@@ -375,7 +376,7 @@ class DeleteRunningTurns(DeleteConversation):
 class WithOverflow:
     """No turn fits the conversation's document."""
 
-    last_write = None
+    last_write, calls_before_reply = None, ()
     stride_factor = 4
     max_calls_per_label = 6
 

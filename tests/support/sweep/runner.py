@@ -39,11 +39,13 @@ class Operation:
     max_calls_per_label = 4
     """Later calls with one label are polls, or further rounds of a loop."""
     last_write: CallId | None = None
-    """For a call without a key, the write before its reply. See `may_repeat`."""
+    """For a call without a key, the one that makes its change final. See `may_repeat`."""
+    calls_before_reply: tuple[CallId, ...] = ()
+    """The calls between `last_write` and the reply."""
     destroyed_path = ""
     """The object that the fault has damaged or removed."""
     may_repeat = False
-    """Whether the router dies just after `last_write`, so that a retry looks like a new call."""
+    """Whether the router dies between `last_write` and the reply, so that a retry is a new call."""
 
     def __init__(self, fault: Fault | None):
         self.fault = fault
@@ -81,7 +83,10 @@ class Operation:
 
 def run_operation(operation_type, fault=None, target=None) -> Injector:
     operation = operation_type(fault)
-    operation.may_repeat = fault is Fault.EXIT_AFTER and target == operation.last_write
+    is_final = target in operation.calls_before_reply
+    operation.may_repeat = (fault is Fault.EXIT_BEFORE and is_final) or (
+        fault is Fault.EXIT_AFTER and (is_final or target == operation.last_write)
+    )
     fleet = operation.fleet
     injector = Injector(fleet, operation.run_concurrently, fault, target)
 

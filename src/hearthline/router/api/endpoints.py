@@ -27,7 +27,6 @@ from hearthline.router.api.submissions import (
     BuildSubmission,
     ParseResult,
     Refusal,
-    Repeat,
     SubmissionBuilder,
     check_framing,
 )
@@ -105,7 +104,7 @@ class Endpoints(abc.ABC):
     @abc.abstractmethod
     async def _parse_request(
         self, request: Request, tenant: str, build: BuildSubmission
-    ) -> ParseResult | Repeat:
+    ) -> ParseResult:
         """Return the result of `build` for the request's body, and charge the CPU time."""
 
     @abc.abstractmethod
@@ -144,9 +143,7 @@ class Endpoints(abc.ABC):
         build = functools.partial(
             self._builder.build_submission, request, tenant, headers, now, 0.0
         )
-        parsed = await self._parse_request(request, tenant, build)
-        assert not isinstance(parsed, Repeat), "a batch's line has no conversation"
-        return parsed
+        return await self._parse_request(request, tenant, build)
 
     async def encode_batch_result(self, outcome: Outcome) -> bytes:
         return await self._encode_completion(outcome)
@@ -166,9 +163,7 @@ class Endpoints(abc.ABC):
             self._service.count_refusal(error.failure)
             raise
         try:
-            if isinstance(parsed, Repeat):
-                handle, is_streaming = parsed
-            elif isinstance(parsed, Refusal):
+            if isinstance(parsed, Refusal):
                 handle = await self._open_repeat(request, tenant, headers.idempotency_key, parsed)
                 is_streaming = parsed.is_streaming
             else:

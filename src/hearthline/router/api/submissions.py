@@ -18,11 +18,7 @@ from hearthline.router.api.handlers import prove_key
 from hearthline.router.api.parsing import ParsedRequest, build_engine_request, limit_to_prefill
 from hearthline.router.catalogue import Catalogue
 from hearthline.router.placement.prompts import build_prompt
-from hearthline.router.requests.interfaces import (
-    RequestHandle,
-    RequestService,
-    Submission,
-)
+from hearthline.router.requests.interfaces import RequestService, Submission
 
 _IMAGE_HEADER_LENGTH = 4096
 """How much of an image's URL is decoded. The agent checks it all, after the acknowledgement."""
@@ -53,13 +49,6 @@ class Refusal(NamedTuple):
     failure: Failure
     hashes: BodyHashes
     route: Route
-    is_streaming: bool
-
-
-class Repeat(NamedTuple):
-    """A call without an idempotency key that retries the request of `handle`."""
-
-    handle: RequestHandle
     is_streaming: bool
 
 

@@ -88,7 +88,8 @@ class RunningCosts:
         for request in [each for each in requests if each.state.phase is Phase.AWAITING_READER]:
             reservation = request.state.record.reservation
             quotas = list_reserved_quotas(reservation) if reservation else []
-            if request.readers.waiters or all(map(self._holder.has_room_for_unread_answer, quotas)):
+            has_room = all(map(self._holder.has_room_for_unread_answer, quotas))
+            if request.readers.waiters or (has_room and not request.state.needs_recipient):
                 request.handle_event(events.CompletionAllowed())
 
     def _list_excess_costs(self) -> dict[str, _ExcessCost]:

@@ -367,7 +367,12 @@ class Resolver:
                     # A takeover ignores the memory limit, which a large backlog would exceed.
                     may_take = record.node_id or self._has_flex_memory()
                     if may_take or await self._needs_reader(query, current):
-                        description = Query(Operation.DESCRIBE, query.tenant, request_id)
+                        description = Query(
+                            Operation.DESCRIBE,
+                            query.tenant,
+                            request_id,
+                            is_indirect=query.is_indirect,
+                        )
                         await self._query_own_metro(description, None)
             finally:
                 request_ids.remove(request_id)
@@ -499,7 +504,7 @@ class Resolver:
         if query.operation is Operation.RELEASE:
             await request.release()
             return Answer(request.info, None)
-        request.register_client()
+        request.register_client(is_indirect=query.is_indirect)
         if query.operation is Operation.READ_OUTPUT:
             return Answer(request.info, None, await request.read_output())
         if query.operation not in _READ_OPERATIONS + _CANCEL_OPERATIONS:

@@ -79,8 +79,9 @@ class TurnLookup:
         await self._objects.create_turn_link(tenant, response_id, conversation_id)
 
     async def _read_turn(self, tenant: str, response_id: str, conversation_id: str) -> Answer:
+        query = Query(Operation.POLL, tenant, response_id, is_indirect=True)
         try:
-            answer = await self._resolve_query(Query(Operation.POLL, tenant, response_id))
+            answer = await self._resolve_query(query)
         except RequestError as error:
             if error.failure.code != failures.EXPIRED.code:
                 raise

@@ -102,11 +102,12 @@ class OwnedRequest:
         self._journal.set_work_bytes(current.work_bytes)
         self.handle_event(events.Adopted(has_election))
 
-    def register_client(self) -> None:
+    def register_client(self, *, is_indirect: bool = False) -> None:
         """Note a query by ID or key. Raises `OwnershipLostError` if it has to be asked again."""
         if not self.state.accepts_clients:
             raise OwnershipLostError
-        self.handle_event(events.ClientSeen())
+        if self.state.policy.is_id_disclosed or not is_indirect:
+            self.handle_event(events.ClientSeen())
 
     async def wait_for_replay(self) -> None:
         """After an adoption, wait for the text that an earlier owner may have streamed."""
@@ -231,7 +232,8 @@ class OwnedRequest:
         is_large = (
             attempt and attempt.output_bytes > _MAX_RETAINED_TOKEN_BYTES * attempt.token_count
         )
-        if self.readers.waiters or self.is_submitter_expected or self.info.is_turn or is_large:
+        is_exempt = (self.info.is_turn or is_large) and not self.state.needs_recipient
+        if self.readers.waiters or self.is_submitter_expected or is_exempt:
             self.handle_event(events.CompletionAllowed())
 
     def _end_hold(self, effect: events.AnnounceRelease | events.Close, now: float) -> None:

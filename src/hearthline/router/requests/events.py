@@ -222,7 +222,7 @@ class ClientLeft(_Value, frozen=True):
 
 
 class CompletionAllowed(_Value, frozen=True):
-    """A completion under a spend limit has a reader, or that limit has room for an unread one."""
+    """A completion has a reader, or needs none and its spend limit has room for it."""
 
 
 class CompletionRefused(_Value, frozen=True):

@@ -231,9 +231,6 @@ class RequestService(Protocol):
         It creates nothing, and reads neither `model`, `prompt` nor `mode`.
         """
 
-    def open_repeat(self, state: RequestInfo | Outcome, key: KeyProof) -> RequestHandle:
-        """Return a handle of an accepted request, for a call that repeats its creation."""
-
     async def release_request(self, info: RequestInfo, key: KeyProof) -> None:
         """Commit the end of the hold of `Submission.is_held`, or raise the request's refusal.
 

@@ -17,6 +17,7 @@ Invariants:
 - The next attempt is placed only once the node has stopped the last, or its timeout has passed.
 - A request is acknowledged only if neither the router nor the journal made its first grant late.
 - A request relays nothing, and can only be refused, while its committed record `is_held`.
+- A blocking turn without a key completes only for a client that waits or asks by ID.
 - An unexpected exception ends the request with an explicit failure.
 - A router that loses a write tells the node nothing about an acknowledged attempt.
 """
@@ -93,7 +94,7 @@ class Phase(enum.IntEnum):
     ASSIGNING = enum.auto()
     """Committing that node."""
     AWAITING_READER = enum.auto()
-    """Completed without a client or a key, and its commit would hold part of a spend limit."""
+    """Completed without a client or a key. Its commit would hold a spend limit or append a turn."""
     FINALIZING = enum.auto()
     DONE = enum.auto()
     """The request is refused or final, or has another owner."""
@@ -117,6 +118,7 @@ class RequestState:
         "may_grant_early",
         "needs_confirmation",
         "needs_reader",
+        "needs_recipient",
         "phase",
         "policy",
         "reader_seen_at",
@@ -138,6 +140,7 @@ class RequestState:
         *,
         needs_confirmation: bool = False,
         is_grant_held: bool = False,
+        is_turn: bool = False,
     ) -> None:
         """`revision` is 0 for a new request, whose `record` has no node."""
         self.phase = Phase.PLACING
@@ -148,6 +151,8 @@ class RequestState:
         self.policy = policy
         self.submitted_at = submitted_at
         self.needs_reader = policy.needs_reader
+        self.needs_recipient = is_turn and not policy.is_id_disclosed
+        """Whether a completion without a client would double a turn that an SDK sends again."""
         self.needs_confirmation = needs_confirmation
         self.is_grant_held = is_grant_held
         """Whether the first grant waits until the request has won its idempotency key."""
@@ -522,7 +527,8 @@ def _keep_result(
 
 
 def _complete_request(state: RequestState, completion: events.Completed, now: float) -> Effects:
-    if state.record.reservation and state.needs_reader and state.record.attempt == 1:
+    may_wait = state.record.reservation or state.needs_recipient
+    if may_wait and state.needs_reader and state.record.attempt == 1:
         state.phase, state.early_result = Phase.AWAITING_READER, completion
         return [events.CheckReader()]
     state.phase = Phase.FINALIZING

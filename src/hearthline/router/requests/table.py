@@ -126,6 +126,7 @@ class RequestTable:
             submission.received_at,
             needs_confirmation=submission.needs_confirmation,
             is_grant_held=bool(creation) and submission.may_have_started,
+            is_turn=info.is_turn,
         )
         if submission.is_retry:  # Its first attempt may still be committing.
             state.may_grant_early = False
@@ -167,7 +168,9 @@ class RequestTable:
             byte_count=len(work.prompt.body) + len(info.api_context) + len(work.conversation_state),
         )
         expires_at_journal_s = self._compute_expiry(info, policy)
-        state = RequestState(current.record, current.revision, expires_at_journal_s, policy)
+        state = RequestState(
+            current.record, current.revision, expires_at_journal_s, policy, is_turn=info.is_turn
+        )
         request = OwnedRequest(dependencies, self.by_id, work, state, permit)
         request.resume(current, has_election=self.repeat_election(request))
 

@@ -66,7 +66,7 @@ class Query(msgspec.Struct):
     conversation: ConversationCopy | None = None
     object_call: ObjectCall | None = None
     is_indirect: bool = False
-    """Whether a `DELETE` has its ID from a conversation, and so shows no client to bill."""
+    """Whether the query has its ID from a conversation, and so shows no client that knows it."""
     turn_call: TurnCall | None = None
     """Replaces `operation`, which is then the nearest one that release 0.9.0 knows."""
 

@@ -7,9 +7,8 @@ from http import HTTPStatus
 
 from hearthline.claims.records import HASH_BYTES, Claim, Vote, hash_idempotency_key
 from hearthline.claims.table import ClaimTable
-from hearthline.journal.records import Outcome, RequestInfo
+from hearthline.journal.records import Outcome
 from hearthline.protocol.errors import Failure, RequestError
-from hearthline.registry.key_proofs import KeyProof
 from hearthline.router import failures
 from hearthline.router.claims.checks import KeyChecks
 from hearthline.router.claims.creation import NewClaim
@@ -167,10 +166,7 @@ class Repeats:
         # The request's own metro has the last word, because another may have forged the claim.
         if not is_same_body or info.idempotency_hash not in (b"", _get_key(submission).key_hash):
             raise self.create_refusal(failures.KEY_REUSED, tenant)
-        return self.create_handle(state, submission.key)
-
-    def create_handle(self, state: RequestInfo | Outcome, key: KeyProof) -> LocalHandle:
-        return LocalHandle(self._reader, get_info(state), state, None, key)
+        return LocalHandle(self._reader, info, state, None, submission.key)
 
     def create_refusal(self, failure: Failure, tenant: str) -> RequestError:
         """Count `failure` in the metrics, and return it as the client's error."""

@@ -7,15 +7,14 @@ A turn's outcome alone decides whether it belongs to its conversation, so any ro
 2. A read returns only after it has appended every pending turn that has completed.
 3. `jobs.py` takes the steps that a client's call has left undone.
 
-So a turn that any call has reported as completed is in every later read, and a retry never
-doubles a turn. See journal/conversations-api.md.
+So a turn that any call has reported as completed is in every later read, once.
+See journal/conversations-api.md.
 """
 
 import asyncio
 import contextlib
-import functools
 import weakref
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from http import HTTPStatus
 from typing import TypeAlias, TypeVar
 
@@ -52,10 +51,6 @@ from hearthline.runtime import Runtime
 
 APPEND_TIMEOUT_S = 10.0
 """How long a completion waits for its items to be added to its conversation."""
-TURN_CLAIMED = replace(
-    failures.ROUTER_STALLED, message="This call was delayed, and an equal one got its turn. Retry."
-)
-
 _FETCH_TIMEOUT_S = 2.0
 """As `APPEND_TIMEOUT_S`, for a fetch, which answers either way."""
 _RETRY_DELAY_S = 0.5
@@ -123,15 +118,6 @@ class ConversationAccess:
         ended = await self._end_turns(dict(zip(response_ids, results, strict=True)))
         return await expand_stubs(self.store, ended or document)
 
-    async def read_for_client(self) -> Document:
-        """Act as `read_document`. No retry gets a turn that a client has seen in the result."""
-        document = await self.read_document()
-        unclaimed_ids = [each for each, call in document.open_calls.items() if not call.claim_id]
-        if seen_ids := [each for each in unclaimed_ids if each not in document.pending_ids]:
-            close_calls = functools.partial(functools.reduce, Document.close_call, seen_ids)
-            await self.store.update_document(close_calls)
-        return document
-
     async def read_for_addition(self) -> Document:
         """Act as `read_document`, but refuse a tenant whose conversations may not grow."""
         document = await self.read_document()
@@ -145,53 +131,37 @@ class ConversationAccess:
         document = await self.store.update_document(lambda each: each.forget_turns(expired_ids))
         return await expand_stubs(self.store, document)
 
-    async def append_turn(self, response_id: str, *, is_required: bool, is_own_call: bool) -> None:
-        """Append a completed turn now. Only `is_required` raises if that fails.
-
-        The call that has created the turn gets `TURN_CLAIMED` if a retry returns it instead.
-        """
+    async def append_turn(self, response_id: str, *, is_required: bool) -> None:
+        """Append a completed turn now. Only `is_required` raises if that fails."""
         failure = failures.ARCHIVE_UNAVAILABLE
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(APPEND_TIMEOUT_S if is_required else _FETCH_TIMEOUT_S):
                 while True:
                     try:
-                        document = await self.settle_turn(
-                            response_id, expects_pending=is_required, closes_call=True
-                        )
+                        await self.settle_turn(response_id, expects_pending=is_required)
+                        return
                     except RequestError as error:
                         failure = error.failure
                         if failures.is_absence(error) or failure.status == HTTPStatus.UNAUTHORIZED:
                             return
-                        await asyncio.sleep(self._runtime.add_jitter(_RETRY_DELAY_S))
-                    else:
-                        if is_own_call and document.get_claim_id(response_id):
-                            raise RequestError(TURN_CLAIMED)
-                        return
+                    await asyncio.sleep(self._runtime.add_jitter(_RETRY_DELAY_S))
         if is_required:
             raise RequestError(failure)
 
-    async def settle_turn(
-        self, response_id: str, *, expects_pending: bool = False, closes_call: bool = False
-    ) -> Document:
-        """End a finished turn unless that has happened. One write also does `closes_call`."""
-
-        def close_call(document: Document) -> Document:
-            return document.close_call(response_id) if closes_call else document
-
+    async def settle_turn(self, response_id: str, *, expects_pending: bool = False) -> None:
+        """End a finished turn unless that has happened."""
         early_read = self._read_turn(response_id) if expects_pending else asyncio.sleep(0)
         loaded, early_result = await asyncio.gather(
             self.store.load_document(), early_read, return_exceptions=True
         )
-        if (stored := _unwrap(loaded)).get_turn_state(response_id) is not TurnState.PENDING:
-            is_closed = close_call(stored) is stored
-            return stored if is_closed else await self.store.update_document(close_call)
+        if _unwrap(loaded).get_turn_state(response_id) is not TurnState.PENDING:
+            return
         result = _unwrap(early_result) or await self._read_turn(response_id)
-        if not (document := await self._end_turns({response_id: result}, close_call)):
+        if not await self._end_turns({response_id: result}):
             # The outcome is damaged, or a restore has lost it.
             raise RequestError(
                 result if isinstance(result, Failure) else failures.JOURNAL_UNAVAILABLE
             )
-        return document
 
     async def delete_item(self, item_id: str) -> Document | None:
         """Delete the item, and then the response that has its text. Return None if it is absent."""
@@ -312,10 +282,8 @@ class ConversationAccess:
             raise errors[0]
         return erased_count
 
-    async def _end_turns(
-        self, results: dict[str, _TurnResult], change: Callable[[Document], Document] | None = None
-    ) -> Document | None:
-        """Write the ends of the turns that have one, with `change`. Return None if none has."""
+    async def _end_turns(self, results: dict[str, _TurnResult]) -> Document | None:
+        """Write the ends of the turns that have one. Return None if none has."""
         items_by_id = {
             response_id: await _list_turn_items(result) if isinstance(result, Outcome) else []
             for response_id, result in results.items()
@@ -332,7 +300,7 @@ class ConversationAccess:
                 document = document.end_turn(response_id, items)
             if document.has_links and has_old_turn:
                 document = replace(document, has_links=False)
-            return change(document) if change else document
+            return document
 
         if not items_by_id:
             return None

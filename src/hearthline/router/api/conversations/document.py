@@ -20,7 +20,6 @@ A change returns the document itself if there is nothing to write.
 
 import enum
 import hashlib
-import itertools
 from collections.abc import Callable, Collection, Iterable, Sequence
 from typing import Any
 
@@ -49,7 +48,6 @@ MAX_KEY_COUNT = 1024
 _MAX_CHANGE_COUNT = 512
 """It exceeds the writes that one object can get within the timeout of a change."""
 _MAX_REMOVED_COUNT = 256
-_MAX_OPEN_CALL_COUNT = 4 * MAX_RUNNING_TURNS
 _ID_HASH_BYTES = 8
 _TOO_MANY_TURNS = Failure(
     429,
@@ -82,16 +80,6 @@ class Size(msgspec.Struct, frozen=True, array_like=True, gc=False):
     size_bytes: int = 0
 
 
-class OpenCall(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    """A call without an idempotency key that has not given its client the turn's ID."""
-
-    body_hash: bytes
-    claim_id: bytes = b""
-    """Identifies the retry that returns the turn instead. See `sdk_retries.py`."""
-    has_failed: bool = False
-    """Whether the call is known to have ended without disclosing the ID."""
-
-
 class Document(msgspec.Struct, frozen=True):
     created_at: int
     metadata: dict[str, str] = {}
@@ -117,8 +105,6 @@ class Document(msgspec.Struct, frozen=True):
     """For such a document, the IDs of its conversation and of its turn."""
     has_links: bool = False
     """Whether each appended turn's metro has its link. A write by release 0.9.0 resets it."""
-    open_calls: dict[str, OpenCall] = {}
-    """The latest ones, by the IDs of their responses."""
 
     @property
     def size_bytes(self) -> int:
@@ -152,39 +138,6 @@ class Document(msgspec.Struct, frozen=True):
     ) -> "Document":
         """Apply `change`, unless an earlier write has, whose reply was lost."""
         return self if change_id in self.change_ids else change(self)._record_changes([change_id])
-
-    def get_claim_id(self, response_id: str) -> bytes | None:
-        """Return nothing for an unclaimed turn, and None if no retry can claim it."""
-        call = self.open_calls.get(response_id)
-        return call.claim_id if call else None
-
-    def list_open_turns(self, body_hash: bytes) -> list[str]:
-        """Return the unclaimed turns with `body_hash` that no other call's items follow."""
-        added_ids = (item.response_id for item in reversed(self.items))
-        latest_ids = {*itertools.takewhile(self.open_calls.__contains__, added_ids)}
-        latest_ids.update(self.pending_ids)
-        calls = (each for each in self.open_calls.items() if each[0] in latest_ids)
-        return [i for i, call in calls if call.body_hash == body_hash and not call.claim_id]
-
-    def open_call(self, response_id: str, call: OpenCall) -> "Document":
-        is_live = self.get_turn_state(response_id) in (TurnState.PENDING, TurnState.APPENDED)
-        if self.get_claim_id(response_id) or not is_live:
-            return self
-        calls = [*(self.open_calls | {response_id: call}).items()]
-        return replace(self, open_calls=dict(calls[-_MAX_OPEN_CALL_COUNT:]))
-
-    def close_call(self, response_id: str) -> "Document":
-        """Keep the turn from any retry, unless one has claimed it."""
-        if self.get_claim_id(response_id) != b"":
-            return self
-        calls = {each: call for each, call in self.open_calls.items() if each != response_id}
-        return replace(self, open_calls=calls)
-
-    def claim_for_retry(self, response_id: str, claim_id: bytes) -> "Document":
-        if self.get_claim_id(response_id) != b"":
-            return self
-        call = replace(self.open_calls[response_id], claim_id=claim_id)
-        return replace(self, open_calls=self.open_calls | {response_id: call})
 
     def append_items(self, items: Sequence[Item]) -> "Document":
         new_ids = {item.item_id for item in items}
@@ -249,7 +202,6 @@ class Document(msgspec.Struct, frozen=True):
         if items and self.size_bytes + measure_items(items).size_bytes > MAX_APPENDED_BYTES:
             return replace(self, overflow_ids=(*self.overflow_ids, response_id))
         document = self._unlist_turn(response_id)
-        document = document if items else document.close_call(response_id)
         if items is None:
             return replace(document, unused_ids=(*self.unused_ids, response_id))
         return replace(document, items=(*self.items, *items))
@@ -297,7 +249,7 @@ class Document(msgspec.Struct, frozen=True):
     def _begin_erasure(self, response_id: str) -> "Document":
         if self.get_turn_state(response_id) in (TurnState.ERASING, TurnState.ERASED):
             return self
-        document = self._unlist_turn(response_id).close_call(response_id)
+        document = self._unlist_turn(response_id)
         return replace(document, erasing_ids=(*self.erasing_ids, response_id))
 
     def _unlist_turn(self, response_id: str) -> "Document":

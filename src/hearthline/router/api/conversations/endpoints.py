@@ -146,7 +146,7 @@ class ConversationEndpoints:
 
     async def _list_items(self, request: Request) -> Response:
         access, query = self._open_conversation(request), parse_query(request.query, ListQuery)
-        document = await access.read_for_client()
+        document = await access.read_document()
         items = {item.item_id: item.json for item in document.items}
         removed_index = document.find_removed_index(query.after) if query.after else None
         page = render_page(items, query, access.conversation_id, removed_index)
@@ -189,7 +189,7 @@ class ConversationEndpoints:
 
     async def _retrieve_item(self, request: Request) -> Response:
         document, item_id = (
-            await self._open_conversation(request).read_for_client(),
+            await self._open_conversation(request).read_document(),
             _get_item_id(request),
         )
         if not (item := next((each for each in document.items if each.item_id == item_id), None)):

@@ -1,69 +1,48 @@
 """The part of a response's creation that concerns its `conversation`."""
 
-import contextlib
-
-from hearthline.journal.records import Mode, RequestInfo
-from hearthline.protocol.errors import RequestError
+from hearthline.journal.records import RequestInfo
+from hearthline.protocol.errors import Failure, RequestError
+from hearthline.router import failures
 from hearthline.router.api.connection import Request
 from hearthline.router.api.conversations.access import ConversationAccess
-from hearthline.router.api.conversations.document import Document, OpenCall, Size
+from hearthline.router.api.conversations.document import Document, Size
 from hearthline.router.api.conversations.resent_items import find_new_indexes
-from hearthline.router.api.conversations.sdk_retries import claim_open_turn, get_max_age_s
-from hearthline.router.api.handlers import authenticate, prove_key
+from hearthline.router.api.handlers import prove_key
 from hearthline.router.api.responses.conversations import Conversation, TurnReader
 from hearthline.router.requests.interfaces import RequestHandle, RequestService
-from hearthline.runtime import Runtime
 
 _ITEM_OVERHEAD_BYTES = 256
 """An upper bound on an input item's ID and its response's."""
+_TURN_UNCONFIRMED = Failure(
+    503,
+    "turn_unconfirmed",
+    "The turn may have started. List the conversation's items before you send it again.",
+)
 
 
 class NewTurn:
     def __init__(
         self,
         service: RequestService,
-        runtime: Runtime,
         request: Request,
         reader: TurnReader,
         access: ConversationAccess,
         conversation: Conversation,
-        body_hash: bytes,
         *,
         is_prewarm: bool,
     ) -> None:
         self._service = service
-        self._runtime = runtime
         self._request = request
         self._reader = reader
         self._access = access
         self._conversation = conversation
-        self._body_hash = body_hash
         self._is_prewarm = is_prewarm
-        self._is_keyed = b"idempotency-key" in request.call.head.headers
-        self._document: Document | None = None
-
-    async def find_retried_request(self) -> RequestHandle | None:
-        """For an SDK's retry, return the equal turn that no other call returns, if there is one."""
-        request, service = self._request, self._service
-        if self._is_keyed or not request.call.head.is_retry:
-            return None
-        tenant, key, store = request.call.tenant, prove_key(service, request), self._access.store
-        arrived_at, document = self._runtime.get_wall_time(), await self._read_document()
-        for response_id in document.list_open_turns(self._body_hash):
-            self._document, started_at = None, self._runtime.get_time()
-            min_end_at = arrived_at - get_max_age_s(document.open_calls[response_id])
-            if state := await claim_open_turn(
-                service, self._runtime, store, tenant, response_id, key, min_end_at
-            ):
-                return service.open_repeat(state, key)
-            authenticate(service, request)
-            self._reader.exclude_wait(self._runtime.get_time() - started_at)
-        return None
 
     async def read_history(self, *, is_listed: bool) -> list[bytes]:
         """Return the stored items, and drop those that the input repeats."""
-        document, conversation = await self._read_document(), self._conversation
-        self._document, items = None, conversation.own_items
+        async with self._reader.hold_read_slot():
+            document = await self._access.read_for_addition()
+        conversation, items = self._conversation, self._conversation.own_items
         new_indexes = self._request.call.run_parser(
             lambda: find_new_indexes(document.items, list(map(bytes, items)), conversation.own_ids)
         )
@@ -77,36 +56,28 @@ class NewTurn:
         """List an accepted request, and release it. If that fails, its client never gets the ID."""
         response_id, size, store = handle.info.request_id, self._measure_input(), self._access.store
 
-        def open_call(document: Document, *, has_failed: bool = True) -> Document:
-            call = OpenCall(self._body_hash, has_failed=has_failed)
-            return document if self._is_keyed else document.open_call(response_id, call)
-
         def list_turn(document: Document) -> Document:
             if self._is_prewarm:
                 return document.begin_prewarm(response_id)
-            changed = document.begin_turn(response_id, size, self._service.is_in_lost_metro)
-            is_open = changed is not document and handle.info.mode is Mode.BLOCKING
-            return open_call(changed, has_failed=False) if is_open else changed
+            return document.begin_turn(response_id, size, self._service.is_in_lost_metro)
 
-        is_listed = False
         try:
             await store.update_document(list_turn)
-            is_listed = True
             if isinstance(handle.state, RequestInfo):
-                key = prove_key(self._service, self._request)
-                await self._service.release_request(handle.info, key)
-        except BaseException as error:
+                await self._release_request(handle.info)
+        except BaseException:
             handle.abandon()
-            if is_listed and isinstance(error, RequestError):  # The release may have committed.
-                with contextlib.suppress(RequestError):
-                    await store.update_document(open_call)
             raise
 
-    async def _read_document(self) -> Document:
-        if not self._document:
-            async with self._reader.hold_read_slot():
-                self._document = await self._access.read_for_addition()
-        return self._document
+    async def _release_request(self, info: RequestInfo) -> None:
+        """Without an idempotency key, an SDK must not retry a release that may have committed."""
+        try:
+            await self._service.release_request(info, prove_key(self._service, self._request))
+        except RequestError as error:
+            is_unconfirmed = error.failure.code == failures.CREATION_UNCONFIRMED.code
+            if is_unconfirmed and info.is_turn and not info.idempotency_hash:
+                raise RequestError(_TURN_UNCONFIRMED) from None
+            raise
 
     def _measure_input(self) -> Size:
         """Return the size of the input, with one item for the answer."""

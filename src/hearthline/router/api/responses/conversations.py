@@ -59,9 +59,6 @@ class TurnReader(Protocol):
 
     def get_wall_time(self) -> float: ...
 
-    def exclude_wait(self, wait_s: float) -> None:
-        """Start the request's deadline, and the timeouts of its reads, `wait_s` later."""
-
     async def read_state(self, response_id: str) -> PartialOutput | Outcome: ...
 
     async def read_copy(self, response_id: str, root_id: str) -> bytes:

@@ -18,8 +18,7 @@ from hearthline.router.api.accounts import MAX_CONCURRENT_READS
 from hearthline.router.api.body_hashes import hash_body
 from hearthline.router.api.calls import Call
 from hearthline.router.api.connection import Request
-from hearthline.router.api.conversations.access import TURN_CLAIMED, Conversations
-from hearthline.router.api.conversations.document import hash_call
+from hearthline.router.api.conversations.access import Conversations
 from hearthline.router.api.conversations.new_turn import NewTurn
 from hearthline.router.api.endpoints import Endpoints, create_interruption_response
 from hearthline.router.api.handlers import (
@@ -32,7 +31,6 @@ from hearthline.router.api.handlers import (
 from hearthline.router.api.inputs import (
     RetrieveQuery,
     decode_body,
-    get_api_key,
     parse_query,
 )
 from hearthline.router.api.parsing import ParsedRequest
@@ -51,7 +49,7 @@ from hearthline.router.api.responses.translation import (
     parse_options,
     translate_request,
 )
-from hearthline.router.api.submissions import BuildSubmission, ParseResult, Refusal, Repeat
+from hearthline.router.api.submissions import BuildSubmission, ParseResult, Refusal
 from hearthline.router.catalogue import Catalogue
 from hearthline.router.requests.interfaces import (
     Cursor,
@@ -75,7 +73,6 @@ class CallTurnReader:
         self, service: RequestService, request: Request, tenant: str, runtime: Runtime
     ) -> None:
         self.is_flex = False
-        self.excluded_s = 0.0
         self.check_budget = request.call.check_budget
         self.get_wall_time = runtime.get_wall_time
         self._service = service
@@ -95,10 +92,6 @@ class CallTurnReader:
 
     def measure_read_s(self) -> float:
         return self._get_time() - self._started_at
-
-    def exclude_wait(self, wait_s: float) -> None:
-        self.excluded_s += wait_s
-        self._started_at += wait_s
 
     @contextlib.asynccontextmanager
     async def hold_read_slot(self) -> AsyncIterator[None]:
@@ -148,9 +141,6 @@ class _Input:
         self.is_stored, self.is_prewarm = options.store is not False, options.is_prewarm
         self.conversation_id = options.conversation_id
         self.conversation = Conversation(options.previous_response_id, options.list_items(), reader)
-        self.body_hash = b""
-        if options.conversation_id:
-            self.body_hash = hash_call(fields, get_api_key(call.head.headers))
         self.has_reads = self.conversation.has_references or self.conversation_id is not None
         self._body = body if self.has_reads or self.is_truncated else fields
 
@@ -207,7 +197,7 @@ class ResponsesEndpoints(Endpoints):
 
     async def _parse_request(
         self, request: Request, tenant: str, build: BuildSubmission
-    ) -> ParseResult | Repeat:
+    ) -> ParseResult:
         call, reader = request.call, CallTurnReader(self._service, request, tenant, self._runtime)
         own_input = _Input(call, reader)
         conversation, turn = own_input.conversation, self._open_turn(request, reader, own_input)
@@ -215,8 +205,6 @@ class ResponsesEndpoints(Endpoints):
         if listed_turn:
             request.handle_acceptance = listed_turn.begin_turn
         try:
-            if listed_turn and (handle := await listed_turn.find_retried_request()):
-                return Repeat(handle, own_input.is_streaming)
             items = await _resolve_items(own_input, turn, is_listed=bool(listed_turn))
             kept_messages = await self._truncate_input(call, reader, own_input, items)
         except RequestError as error:
@@ -242,10 +230,7 @@ class ResponsesEndpoints(Endpoints):
             submission, is_streaming = result
             if listed_turn:
                 is_held = submission.idempotency_key is None
-                received_at = submission.received_at + reader.excluded_s
-                submission = replace(
-                    submission, is_held=is_held, names_conversation=True, received_at=received_at
-                )
+                submission = replace(submission, is_held=is_held, names_conversation=True)
                 result = submission, is_streaming
             has_copies = submission.conversation_state and not turn
             copies = {
@@ -270,8 +255,8 @@ class ResponsesEndpoints(Endpoints):
 
     async def _handle_create(self, request: Request) -> Response | None:
         response = await super()._handle_create(request)
-        if response and request.handle and isinstance(request.ending, Failure):
-            await self._close_call(request, request.handle.info)  # The error has the turn's ID.
+        if response and isinstance(request.ending, Outcome) and _is_undelivered(request.ending):
+            raise failures.create_client_error(failures.ROUTER_STALLED, self._runtime.add_jitter)
         return (
             await self._prepare_response(request, response, is_replay=False) if response else None
         )
@@ -284,14 +269,6 @@ class ResponsesEndpoints(Endpoints):
         response = await super()._handle_cancel(request)
         return await self._prepare_response(request, response, is_replay=True)
 
-    async def _close_call(self, request: Request, info: RequestInfo) -> None:
-        if info.is_turn and not info.idempotency_hash:
-            access = self._conversations.open_conversation(
-                request, find_conversation_id(info) or ""
-            )
-            with contextlib.suppress(RequestError):
-                await access.store.update_document(lambda each: each.close_call(info.request_id))
-
     async def _prepare_response(
         self, request: Request, response: Response, *, is_replay: bool
     ) -> Response:
@@ -301,8 +278,6 @@ class ResponsesEndpoints(Endpoints):
         try:
             await self._prepare_completion(request, info, is_replay=is_replay)
         except RequestError as error:
-            if error.failure == TURN_CLAIMED:
-                raise
             return create_interruption_response(error.failure, info)
         return response
 
@@ -315,10 +290,7 @@ class ResponsesEndpoints(Endpoints):
         """
         if conversation_id := find_conversation_id(info):
             access = self._conversations.open_conversation(request, conversation_id)
-            is_own_call = bool(request.handle and not request.handle.is_repeat)
-            await access.append_turn(
-                info.request_id, is_required=not is_replay, is_own_call=is_own_call
-            )
+            await access.append_turn(info.request_id, is_required=not is_replay)
 
     def _open_turn(
         self, request: Request, reader: CallTurnReader, own_input: _Input
@@ -328,12 +300,10 @@ class ResponsesEndpoints(Endpoints):
         access = self._conversations.open_conversation(request, own_input.conversation_id)
         return NewTurn(
             self._service,
-            self._runtime,
             request,
             reader,
             access,
             own_input.conversation,
-            own_input.body_hash,
             is_prewarm=own_input.is_prewarm,
         )
 
@@ -388,6 +358,13 @@ class ResponsesEndpoints(Endpoints):
 
     async def _create_fetch_response(self, state: RequestInfo | Outcome) -> Response:
         return await self._create_state_response(state)
+
+
+def _is_undelivered(outcome: Outcome) -> bool:
+    """Return whether a turn was cancelled because its owner could not reach the waiting call."""
+    info, failure = outcome.info, outcome.failure
+    is_client_gone = failure is not None and failure.message == failures.CLIENT_GONE.message
+    return is_client_gone and info.is_turn and not info.idempotency_hash
 
 
 def _extend_deadline(submission: Submission, read_s: float) -> Submission:
