@@ -155,7 +155,8 @@ paths:
     delete:
       operationId: deleteResponse
       summary: Cancel the request, erase its text, and remove its items from its conversation.
-      description: A running request, and a later answer that quotes the text, keep their copies.
+      description: |
+        A running request, a later answer that quotes the text, and backups keep their copies.
       responses:
         "200": {$ref: "#/components/responses/Deletion"}
         default: {$ref: "#/components/responses/Error"}
@@ -1833,7 +1834,8 @@ components:
           type: boolean
           description: |
             The same call may succeed later, or through another router. It equals `x-should-retry`,
-            except where a repeated POST without an `Idempotency-Key` could run twice.
+            except where a repeated POST without an `Idempotency-Key` could run twice, or would
+            drop more images for `truncation: "auto"`.
         request_id: {type: string, description: Only an error about an accepted request has it.}
         attempt: {type: [integer, "null"]}
         next_attempt: {type: [integer, "null"], description: With `attempt_abandoned`.}
@@ -2067,7 +2069,9 @@ components:
         - const: request_not_acknowledged
           x-statuses: [503]
           x-outcome: true
-          description: The request was committed, but its client was refused.
+          description: |
+            It ends a request that was committed, but whose call was refused and got no ID.
+            The request keeps no text, and is not billed.
         - const: request_timeout
           x-statuses: [504]
           x-outcome: true

@@ -24,3 +24,5 @@ Of 12 simulated seeds, all keep the text through a silence of 8 s, and six throu
 **Workaround:** Send the text itself in the next turn
 
 **Why it remains:** After both failures only the client has the text. Keeping it would need a commit before each streamed token ([K16](K16.md)).
+
+**Failed attempts:** The longer wait above raised the tolerated silence from under 6 s to 8 s. No wait can cover a home that never returns, and a cancel must commit its outcome.

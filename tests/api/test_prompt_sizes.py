@@ -6,14 +6,16 @@ import json
 import random
 from unittest.mock import Mock
 
+import openai
 import pytest
 from tokenizers import Tokenizer, models, pre_tokenizers
 
 from hearthline.protocol.control_tokens import ESCAPE
+from hearthline.protocol.errors import Failure
 from hearthline.registry.models import Model
 from hearthline.router.api.responses.prompt_sizes import list_start_indexes, select_messages
 from hearthline.router.requests.token_counter import TokenCounter
-from tests.support.api import MODEL
+from tests.support.api import MODEL, USAGE
 from tests.support.expected_failures import expect_failure
 from tests.support.sdk import expect_error
 
@@ -254,3 +256,34 @@ async def test_truncation_allows_for_large_images(sdk, service, catalogue, evide
     await send_truncated(sdk, service, items, max_output_tokens=16)
     image_count = service.submissions[-1].prompt.features.media_count
     assert context_tokens / 4 < image_count * image_tokens < context_tokens
+
+
+@pytest.mark.parametrize("evidence", ["completion", "stream", "retry"])
+async def test_router_that_forwards_learns_the_size_of_images(
+    sdk, service, catalogue, monkeypatch, evidence
+):
+    """K2480. Only outcomes reach this router. After an overflow, the SDK retries by itself."""
+    image_tokens, context_tokens = 1130, 8192
+    catalogue.set_entries({MODEL: Model(context_tokens=context_tokens)})
+    turn = [{"role": "user", "content": [IMAGE]}, {"role": "assistant", "content": "It is dark."}]
+    items, submit = [*turn * 8, {"role": "user", "content": "Thanks."}], service.submit
+
+    async def submit_to_engine(submission):
+        prompt_tokens = submission.prompt.features.media_count * image_tokens
+        monkeypatch.setitem(USAGE, "prompt_tokens", prompt_tokens)
+        overflow = Failure(400, "context_length_exceeded", "The prompt is too long.")
+        service.failure = overflow if prompt_tokens > context_tokens else None
+        return await submit(submission)
+
+    service.submit = submit_to_engine
+    if evidence == "completion":
+        await send_truncated(sdk, service, turn[:1])
+    elif evidence == "stream":
+        fields = {"model": MODEL, "input": items, "truncation": "auto", "max_output_tokens": 16}
+        with pytest.raises(openai.APIError, match="too long"):
+            async for _ in await sdk.responses.create(**fields, stream=True):
+                pass
+    client = sdk.with_options(max_retries=int(evidence == "retry"))
+    await send_truncated(client, service, items, max_output_tokens=16)
+    assert len(service.submissions) == 2
+    assert service.submissions[-1].prompt.features.media_count * image_tokens > context_tokens / 4

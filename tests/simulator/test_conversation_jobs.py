@@ -6,7 +6,9 @@ from unittest import mock
 import pytest
 from msgspec.structs import replace
 
+from hearthline.archive.conversation_objects import TOMBSTONE
 from hearthline.archive.encoding import decode_object, encode_object
+from hearthline.objects.interface import StoredObject
 from hearthline.protocol.errors import RequestError
 from hearthline.registry.changes import DeleteTenant
 from hearthline.registry.key_proofs import NO_KEY
@@ -402,6 +404,26 @@ def test_delete_erases_the_archived_text_of_a_metro_that_never_returns():
         client.set_lost_metros(METRO)
         check_setup(await client.call("DELETE", client.path) == 200, "the delete to succeed")
         await client.fleet.wait_for_erasure(SECRET, 60)
+
+    client.run(run_steps)
+
+
+def test_damaged_conversation_is_deleted_and_leaves_only_a_tombstone():
+    """K1231."""
+    client = Client()
+    objects = client.cluster.object_service.database.objects
+
+    async def run_steps():
+        call = client.fleet.call_until_success
+        await call(ENTRY_ROUTER, "POST", f"{client.path}/items", build_items(SECRET))
+        (path,) = client.fleet.find_text(SECRET)
+        data = bytearray(objects[path].data)
+        data[len(data) // 2] ^= 0xFF
+        objects[path] = StoredObject(bytes(data), "damaged")
+        assert await client.call("GET", client.path) == 503
+        assert await client.call("DELETE", client.path) == 200
+        assert objects[path].data == TOMBSTONE
+        assert await client.call("GET", client.path) == 404
 
     client.run(run_steps)
 

@@ -13,7 +13,7 @@ from collections.abc import Awaitable, Callable, Coroutine
 import httptools
 import msgspec
 
-from hearthline.journal.records import Outcome
+from hearthline.journal.records import Outcome, Prompt
 from hearthline.protocol.errors import Failure
 from hearthline.registry.key_proofs import KeyProof
 from hearthline.router.api.calls import BODIES_OVER_BUDGET, Call
@@ -69,6 +69,8 @@ class Request(msgspec.Struct):
     """The outcome that the call reports, or the error that has ended its stream."""
     key: KeyProof | None = None
     """The result of `prove_key`, once that has been called."""
+    truncated_prompt: Prompt | None = None
+    """A prompt, without its body, whose truncation has relied on an estimate of its media."""
     progress: StreamProgress = msgspec.field(default_factory=StreamProgress)
 
 

@@ -226,6 +226,10 @@ class ResponsesEndpoints(Endpoints):
             return build(fields, parsed)
 
         result = call.run_parser(build_submission)
+        if kept_messages and not isinstance(result, Refusal):
+            prompt = result[0].prompt
+            if prompt.features.media_count:
+                request.truncated_prompt = replace(prompt, body=b"", prefixes=[])
         if own_input.has_reads and not isinstance(result, Refusal):
             submission, is_streaming = result
             if listed_turn:
@@ -255,8 +259,14 @@ class ResponsesEndpoints(Endpoints):
 
     async def _handle_create(self, request: Request) -> Response | None:
         response = await super()._handle_create(request)
-        if response and isinstance(request.ending, Outcome) and _is_undelivered(request.ending):
-            raise failures.create_client_error(failures.ROUTER_STALLED, self._runtime.add_jitter)
+        if isinstance(outcome := request.ending, Outcome):
+            if response and _is_undelivered(outcome):
+                failure = failures.ROUTER_STALLED
+                raise failures.create_client_error(failure, self._runtime.add_jitter)
+            prompt = request.truncated_prompt
+            has_overflowed = prompt and self._prompt_sizes.record_outcome(prompt, outcome)
+            if response and has_overflowed and not outcome.info.idempotency_hash:
+                response.headers["x-should-retry"] = "true"
         return (
             await self._prepare_response(request, response, is_replay=False) if response else None
         )

@@ -1,11 +1,13 @@
 """`POST /v1/responses/input_tokens` and `truncation: "auto"`. See journal/prompt-sizes.md."""
 
 import asyncio
+import contextlib
 import itertools
 from collections.abc import Iterator
 
 import msgspec
 
+from hearthline.journal.records import Outcome, Prompt, Work
 from hearthline.protocol.capabilities import extract_features
 from hearthline.protocol.errors import RequestError
 from hearthline.protocol.validation import create_unsupported_error
@@ -76,6 +78,23 @@ class PromptSizes:
             else:
                 low = middle + 1
         fields["messages"] = select_messages(messages, starts[low])
+
+    def record_outcome(self, prompt: Prompt, outcome: Outcome) -> bool:
+        """Learn the size of the media of a truncated `prompt`, which another metro may have run.
+
+        Return whether it has overflowed, after which the next truncation drops more.
+        """
+        info, sizes = outcome.info, self._catalogue.media_sizes
+        if outcome.usage:
+            prompt_tokens = msgspec.json.decode(outcome.usage).get("prompt_tokens", 0)
+            sizes.record_count(Work(info, prompt), prompt_tokens)
+        if not (outcome.failure and outcome.failure.code == "context_length_exceeded"):
+            return False
+        with contextlib.suppress(RequestError):  # The model may have been removed.
+            if context_tokens := self._catalogue.get_truncation_tokens(info.model):
+                sizes.record_overflow(Work(info, prompt), context_tokens)
+                return True
+        return False
 
     async def _check_fit(self, call: Call, model: Model, fields: JsonObject, limit: int) -> bool:
         """Return whether the prompt has at most `limit` tokens.
