@@ -8,7 +8,7 @@
 
 **Found by:** an independent model-run test of release 0.9.0
 
-**Cause:** A keyed call is granted before its vote has ended, to keep the vote out of its time to first token. Only a router withdraws that grant. A call whose commit fails can also go on to another metro, which then generates again.
+**Cause:** A keyed call is granted before its vote has ended, to keep the vote out of its time to first token. Only a router withdraws that grant. If its owner dies or stalls before the commit, the entry sends the same call to another router, which generates again once it has won the key. Release 0.9.0 did that too.
 
 **Test:** `tests/simulator/test_overlap.py::test_uncommitted_grant_stops_soon_after_its_router_has_failed`, and the expected failure `tests/simulator/test_key_voters.py::test_concurrent_calls_with_one_key_get_one_grant`
 

@@ -281,6 +281,21 @@ def test_second_claim_of_a_call_is_granted_only_once_it_has_won():
     fleet.run(run_steps)
 
 
+def test_call_whose_commit_is_overdue_goes_to_no_other_metro():
+    fleet = Fleet(3)
+
+    async def run_steps():
+        await fleet.set_weights(east=1.0, north=1e-6, west=0.0)
+        fleet.cluster.journals["east"].commit_delay_s = 0.45
+        results = await fleet.submit([replace(REQUESTS[0], deadline_ms=400)], "west")
+        fleet.cluster.journals["east"].commit_delay_s = 0.0
+        await asyncio.sleep(5)
+        assert results == ["journal_unavailable"]
+        assert set(map(parse_metro, fleet.audit.traces)) == {"east"}
+
+    fleet.run(run_steps)
+
+
 def test_key_of_a_stored_response_is_free_after_its_retention():
     """K1502."""
     fleet = HttpFleet(journal=Journal(retention_s=20))

@@ -34,7 +34,7 @@ _REFUSAL_STATUSES = (
 )
 _METRO_LIMIT_CODES = (failures.UNSUPPORTED_CODE, "context_length_exceeded", "model_not_found")
 """The final errors that describe one metro's GPUs, which may differ from another's."""
-_FINAL_FAILURES = (failures.CREATION_UNCONFIRMED, failures.KEY_UNAVAILABLE)
+_FINAL_FAILURES = (failures.CREATION_UNCONFIRMED, failures.JOURNAL_SLOW, failures.KEY_UNAVAILABLE)
 """The request may be running, and another metro would compute it at the same time."""
 
 
