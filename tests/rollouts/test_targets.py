@@ -190,7 +190,7 @@ class Metro:
                 self.progress.is_final = self.progress.is_complete and not self.is_stopped
 
 
-@pytest.mark.parametrize("seed", [*range(30), 322, 599, 1497, 2346])
+@pytest.mark.parametrize("seed", [*range(30), 322, 599, 1497, 2346, 3866])
 def test_every_home_reaches_the_installation_that_the_plan_names(seed):
     metro = Metro(seed, MODELS * 4)
     metro.start_rollout()

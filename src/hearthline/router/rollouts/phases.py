@@ -391,10 +391,12 @@ class Coordinator:
                 notes[node_id] = note
                 stage_counts["unavailable"] += 1
         self.directives = {}
+        # The driver stores the stop before it sends these, and the next update begins the revert.
+        is_stopping = bool(self.stop_reason) and not progress.is_reverting
         for node_id, home in self._homes.items():
             result = progress.results.get(node_id)
             has_passed = home.report.is_unaffected or bool(result and result.state == "passed")
-            may_switch = node_id in permits or _needs_no_restart(home)
+            may_switch = not is_stopping and (node_id in permits or _needs_no_restart(home))
             self.directives[node_id] = Directive(
                 targets[node_id], may_switch, progress.is_final and has_passed, home.is_linked
             )
