@@ -6,6 +6,7 @@ import pwd
 import signal
 import subprocess
 import sys
+import time
 import tomllib
 from pathlib import Path
 
@@ -17,12 +18,14 @@ from hearthline.config import ConfigError
 from hearthline.node.config import load_node_config
 from hearthline.node.engine_record import Phase
 from hearthline.node.state_files import (
+    AGENT_PID_FILE,
     GUARD_PID_FILE,
     WATCHDOG_PID_FILE,
     find_process,
     map_engine_record,
 )
 from hearthline.node.status import read_status
+from hearthline.node.time_budget import NOTICE_S
 from hearthline.node.watchdog import exits
 from hearthline.router.config import ModelConfig, RouterConfig
 from hearthline.runtime import read_lease_clock
@@ -334,6 +337,44 @@ def test_engine_that_has_left_the_home_keeps_running(cluster, tmp_path, restarts
         wait_until(lambda: not (home.record.timer_process_id or home.find_guard()), timeout_s=30)
         home.wait_for_timer()
         assert wait_until(home.get_engine_state) == "running"
+
+
+@pytest.mark.parametrize(
+    ("budget_watts", "expected_state", "expected_watts"), [(40, "running", 5), (34, "stopped", 34)]
+)
+def test_removed_engine_resumes_only_with_watts_that_the_home_has_given_up(
+    cluster, tmp_path, budget_watts, expected_state, expected_watts
+):
+    """K2391. The removed engine needs 35 W."""
+
+    def has_expected_lease():
+        with contextlib.suppress(ConfigError):
+            return read_status(config).budget_watts == expected_watts
+
+    with contextlib.ExitStack() as stack:
+        home = Home(cluster, tmp_path, stack, "external", is_managed=False)
+        home.start_work("abandoned")
+        home.stop_agent()
+        home.cut_power()
+        home.stop_watchdog()
+        guard = home.wait_for_guard()
+        stack.callback(lambda: guard.is_running() and guard.kill())
+        home.remove_engine()
+        config = load_node_config(tmp_path / "node.toml")
+        home.start_process(*home.command, "watchdog")
+        home.start_process(*home.command)
+        wait_until(lambda: find_process(tmp_path / AGENT_PID_FILE))
+        wait_until(lambda: find_process(tmp_path / WATCHDOG_PID_FILE))
+        deadline = read_lease_clock() + 1.5
+        wait_until(lambda: read_lease_clock() > deadline)
+        usable_at = read_lease_clock() + NOTICE_S
+        cluster.set_power(NODE_ID, budget_watts)
+        while (state := home.get_engine_state()) and read_lease_clock() < usable_at:
+            assert state == "stopped"
+            time.sleep(0.05)
+        wait_until(has_expected_lease)
+        wait_until(lambda: home.get_engine_state() == expected_state)
+        assert has_expected_lease()
 
 
 async def test_guard_exits_once_the_engine_has_run_for_the_hidden_work_timeout(

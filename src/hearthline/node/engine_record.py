@@ -117,6 +117,9 @@ class EngineRecord(ctypes.Structure):
     """Watchdog: `kv_cache_bits` when it started the engine."""
     limit_watts: float
     """Watchdog: the sum of the power limits of the engine's GPUs, or 0 if they report none."""
+    reserved_watts: float
+    """Guard: the part of the budget that a watchdog without this engine must leave to it."""
+    reserved_until: float
 
     _fields_ = (
         ("boot_id", ctypes.c_char * 40),
@@ -160,6 +163,8 @@ class EngineRecord(ctypes.Structure):
         ("kv_cache_bits", ctypes.c_int64),
         ("started_cache_bits", ctypes.c_int64),
         ("limit_watts", ctypes.c_double),
+        ("reserved_watts", ctypes.c_double),
+        ("reserved_until", ctypes.c_double),
     )
 
     def get_unverified_count(self) -> int:

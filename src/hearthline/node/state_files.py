@@ -60,6 +60,19 @@ def map_engine_record(state_directory: Path, engine: EngineConfig) -> EngineReco
     return record
 
 
+def list_record_paths(state_directory: Path) -> set[Path]:
+    return set(state_directory.glob("engine-*.state"))
+
+
+def read_engine_record(path: Path) -> EngineRecord:
+    """Return a copy of the record in `path`, or an empty one if it is unreadable or outdated."""
+    with contextlib.suppress(OSError, ValueError):
+        record = EngineRecord.from_buffer_copy(path.read_bytes())
+        if record.boot_id == _BOOT_ID_PATH.read_bytes():
+            return record
+    return EngineRecord()
+
+
 def compute_config_digest(config: NodeConfig) -> int:
     """Return a checksum of the keys on which agent and watchdog must agree."""
     engines = [msgspec.structs.replace(engine, **_AGENT_ONLY_KEYS) for engine in config.engines]

@@ -41,6 +41,7 @@ from hearthline.node.watchdog.processes import (
     continue_engine,
     find_recorded_process,
 )
+from hearthline.node.watchdog.removed_engines import ReservingPanel
 from hearthline.process import STOP_SIGNALS, run_until_signal
 from hearthline.runtime import Runtime, read_lease_clock
 
@@ -125,7 +126,7 @@ async def _guard_engines(
         guarded = replace(config, engines=engines) if has_watchdog else config
         if has_watchdog and all(r.phase == Phase.RUNNING for r in _map_owner_records(guarded)):
             return engines
-        async with _enforce_lease(guarded) as records:
+        async with _enforce_lease(guarded, has_watchdog) as records:
             needed_at = read_lease_clock()
             while list_unwatched() == state:
                 await asyncio.sleep(_POLL_INTERVAL_S)
@@ -139,15 +140,23 @@ async def _guard_engines(
 
 
 @contextlib.asynccontextmanager
-async def _enforce_lease(config: NodeConfig) -> AsyncIterator[list[EngineRecord]]:
+async def _enforce_lease(
+    config: NodeConfig, has_watchdog: bool
+) -> AsyncIterator[list[EngineRecord]]:
     """Yield the records of the owner's engines. The stop timers stay armed afterwards."""
     runtime, directory = Runtime(read_lease_clock), config.state_directory
     engines = [create_engine(config, engine, runtime) for engine in config.engines]
     owner_engines = [engine for engine in engines if isinstance(engine, ExternalEngine)]
+    panel = create_panel(config, runtime)
+    if has_watchdog:
+        records = [engine.record for engine in engines]
+        for record in records:  # The last lease is the watchdog's, and no agent has these calls.
+            record.lease_watts, record.uncancelled_count = 0.0, 0
+        panel = ReservingPanel(panel, config.engines, records)
     enforcer = Enforcer(
         config,
         runtime,
-        create_panel(config, runtime),
+        panel,
         engines,
         lambda: is_locked(directory / AGENT_PID_FILE),
         is_paused=lambda: True,
@@ -184,6 +193,8 @@ def _release_engine(record: EngineRecord) -> None:
             time.sleep(_POLL_INTERVAL_S)
     if timer_process_id or record.phase == Phase.SUSPENDED:
         continue_engine(record)
+    if not (record.may_have_work(read_lease_clock()) and find_recorded_process(record)):
+        record.reserved_until = 0.0
 
 
 if __name__ == "__main__":

@@ -20,6 +20,7 @@ from hearthline.node.state_files import (
     compute_config_digest,
     find_process,
     is_locked,
+    list_record_paths,
     lock_pid_file,
     map_engine_record,
 )
@@ -29,6 +30,7 @@ from hearthline.node.watchdog.managed_engine import create_engine, find_engine_u
 from hearthline.node.watchdog.orphaned_calls import release_orphaned_calls
 from hearthline.node.watchdog.power_limits import watch_power_limits
 from hearthline.node.watchdog.processes import EngineProcess
+from hearthline.node.watchdog.removed_engines import ReducedPanel
 from hearthline.runtime import Runtime, read_lease_clock
 
 _FILE_CHECK_INTERVAL_S = 0.5
@@ -142,7 +144,8 @@ async def _watch_home(
             engines.append(engine := create_engine(config, engine_config, runtime))
             engine.record.config_digest = compute_config_digest(config)
             stack.callback(lambda e: e.close(is_record_current=is_file_current()), engine)
-        panel = create_panel(config, runtime)
+        other_paths = list_record_paths(directory) - {engine.record.path for engine in engines}
+        panel = ReducedPanel(create_panel(config, runtime), other_paths)
         relay_confirmation = stack.enter_context(open_relay(directory))
         enforcer = Enforcer(
             config,
