@@ -7,7 +7,7 @@ from hearthline.node.power import compute_spare_watts
 from hearthline.node.scheduling.gpu import Gpu
 
 YIELD_TIMEOUT_S = 60.0
-"""Bounds the loss of capacity if no request comes for the untested GPU."""
+"""Bounds the loss of capacity if no request comes for the untested GPU, once it has the power."""
 
 
 class TrialPower:
@@ -35,6 +35,6 @@ class TrialPower:
             for each in self._expected_gpus
             if is_covered(each) and not is_covered(each, *tested_gpus)
         )
-        if is_needed:
+        if is_needed and not any(each.jobs for each in tested_gpus):
             self._ends_at = min(self._ends_at, now + YIELD_TIMEOUT_S)
         return is_needed

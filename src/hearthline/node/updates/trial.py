@@ -72,6 +72,7 @@ class Trial:
             status.linked_routers
             and any(gpu.completed_count for gpu in status.gpus)
             and not (self._list_new_failures(status) or self._list_untested_gpus(status))
+            and not _is_yielding_power(status)
         )
 
     def record_time(
@@ -80,7 +81,7 @@ class Trial:
         """Call this for time in which the updater has reached a driver."""
         if not (status and status.linked_routers):
             self._unlinked_s += duration_s
-        elif directive.is_linked:
+        elif directive.is_linked and not _is_yielding_power(status):
             self._waiting_s += duration_s
             if any(map(_ENGINE_EXIT.search, self._list_new_failures(status))):
                 self._engineless_s += duration_s
@@ -116,3 +117,11 @@ class Trial:
             for index, gpu in enumerate(status.gpus)
             if index in expected_indexes and not gpu.completed_count
         ]
+
+
+def _is_yielding_power(status: NodeStatus) -> bool:
+    """Return whether a tested GPU is ending its requests, after which another gets the power."""
+    return any(
+        gpu.completed_count and gpu.used_slots and not (gpu.allowed_slots or gpu.unavailable_reason)
+        for gpu in status.gpus
+    )
