@@ -1,4 +1,4 @@
-"""A home whose configured watts are below its GPU's power limit, with a mock `nvidia-smi`."""
+"""A home whose configured watts are below its GPU's power limit, with mocks of the drivers."""
 
 import asyncio
 import os
@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from hearthline.node.config import NodeConfig, load_node_config
 from hearthline.node.engine_record import EngineRecord
 from hearthline.node.status import read_status
-from hearthline.node.watchdog import power_limits
+from hearthline.node.watchdog import gpu_queries, power_limits
 from tests.support.expected_failures import expect_failure
 from tests.support.node import IDLE_WATTS, SLOT_WATTS, build_node_config
 from tests.support.waiting import wait_until
@@ -69,6 +69,37 @@ async def test_limit_is_the_sum_of_the_gpus_of_the_engines_processes(
     set_gpus(limits="GPU-a, 100.00\nGPU-b, 100.00\n")
     await wait_for_limit(200)
     task.cancel()
+
+
+@pytest.mark.parametrize(
+    ("memory_lines", "limit_file"),
+    [
+        ("drm-memory-vram:\t{0} KiB\ndrm-resident-vram:\t{0} KiB\n", "power1_cap"),
+        ("drm-total-vram0:\t99999 MiB\ndrm-resident-vram0:\t{0} KiB\n", "power1_max"),
+        ("drm-resident-system0:\t99999 MiB\ndrm-resident-local0:\t{0} KiB\n", "power1_max"),
+    ],
+    ids=["amdgpu", "xe", "i915"],
+)
+async def test_limit_of_another_vendors_gpu_comes_from_the_kernel(
+    tmp_path, monkeypatch, memory_lines, limit_file
+):
+    monkeypatch.setattr(gpu_queries, "_PROCESSES_DIRECTORY", tmp_path)
+    monkeypatch.setattr(gpu_queries, "_DEVICES_DIRECTORY", tmp_path)
+    (descriptor_directory := tmp_path / str(os.getpid()) / "fdinfo").mkdir(parents=True)
+    (descriptor_directory / "0").write_text("pos:\t0\n")
+    for index, (size_mib, limit_watts) in enumerate([(9000, 303), (600, 120)], start=1):
+        gpu_id = f"0000:0{index}:00.0"
+        text = f"pos:\t0\ndrm-pdev:\t{gpu_id}\n" + memory_lines.format(1024 * size_mib)
+        (descriptor_directory / str(index)).write_text(text)
+        (sensor_directory := tmp_path / gpu_id / "hwmon" / "hwmon3").mkdir(parents=True)
+        (sensor_directory / limit_file).write_text(f"{limit_watts}000000\n")
+    engine = SimpleNamespace(process=psutil.Process(), record=EngineRecord())
+    task = asyncio.create_task(power_limits.watch_power_limits(build_node_config(), [engine]))
+    async with asyncio.timeout(60):
+        while not engine.record.limit_watts:
+            await sleep(0.01)
+    task.cancel()
+    assert engine.record.limit_watts == 303
 
 
 @pytest.mark.parametrize(("excess_watts", "expected_signals"), [(0, []), (1, [SIGSTOP])])
