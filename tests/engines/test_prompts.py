@@ -20,7 +20,7 @@ from hearthline.protocol.engine_request import rebuild_request
 from hearthline.protocol.errors import RequestError
 from hearthline.protocol.history import PromptError, build_sample, rewrite_history
 from tests.support.engine_calls import TOOLS, adapt_request, build_request
-from tests.support.expected_failures import expect_failure_if
+from tests.support.expected_failures import expect_failure
 
 TEMPLATE = """
 {%- set state = namespace(role="assistant", last_system=0) -%}
@@ -192,12 +192,23 @@ def test_each_text_of_a_request_is_escaped():
         tokens.refuse_tokens(request, "here")
 
 
-@expect_failure_if("is_rare", "K1683: its vocabulary is unknown")
-def test_unknown_server_gets_no_control_token(is_rare):
-    token, body = "<|next_turn|>" if is_rare else "<|im_end|>", {}
+@pytest.mark.parametrize(
+    "token",
+    [
+        *("<|im_end|>", "<|next_turn|>", "<|END_OF_TURN_TOKEN|>", "<\uff5cUser\uff5c>", "[INST]"),
+        pytest.param("</user>", marks=expect_failure("K1683: its vocabulary is unknown")),
+    ],
+)
+def test_unknown_server_gets_no_control_token(token):
+    body = {}
     with contextlib.suppress(PromptError):
         body, _ = adapt_request(None, content=f"a{token}b")
-    assert token not in json.dumps(body)
+    assert token not in json.dumps(body, ensure_ascii=False)
+
+
+def test_unknown_server_gets_operators_that_resemble_a_control_token():
+    text = "p <|> q <|> r; f <| x |> g; <||>"
+    assert adapt_request(None, content=text)[0]["messages"][0]["content"] == text
 
 
 def test_unknown_server_gets_its_own_answer_as_history():

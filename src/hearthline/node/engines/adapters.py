@@ -1,6 +1,7 @@
 """Selects the adapter of each kind of engine, and defines those that need little code."""
 
 import contextlib
+import re
 import sys
 
 from hearthline.node.config import EngineConfig, EngineKind
@@ -19,16 +20,19 @@ from hearthline.node.interfaces import JsonObject
 from hearthline.protocol.capabilities import Capability
 from hearthline.protocol.control_tokens import ControlTokens
 
-_TURN_TOKENS = ControlTokens(
+_BARRED_TOKEN = re.compile(r"<[|\uff5c][\w\u2581]{1,100}[|\uff5c]>")
+"""The form of most models' control tokens, such as `<|im_end|>`. DeepSeek's bars are wide."""
+
+
+class _CommonTokens(ControlTokens):
+    def find_tokens(self, text: str) -> set[str]:
+        return super().find_tokens(text).union(_BARRED_TOKEN.findall(text + ">"))
+
+
+_TURN_TOKENS = _CommonTokens(
     (
-        *("<|im_start|>", "<|im_end|>"),  # Qwen, and others with ChatML
-        *("<|start_header_id|>", "<|end_header_id|>", "<|eot_id|>", "<|eom_id|>"),  # Llama 3
-        *("<|header_start|>", "<|header_end|>", "<|eot|>"),  # Llama 4
-        *("<|start|>", "<|end|>", "<|message|>", "<|channel|>"),  # gpt-oss
-        *("<|system|>", "<|user|>", "<|assistant|>", "<|observation|>"),  # GLM and Phi
         *("<start_of_turn>", "<end_of_turn>", "<|turn>", "<turn|>"),  # Gemma
         *("[INST]", "[/INST]", "[SYSTEM_PROMPT]", "[TOOL_RESULTS]"),  # Mistral
-        *("<\uff5cUser\uff5c>", "<\uff5cAssistant\uff5c>"),  # DeepSeek
     )
 )
 
