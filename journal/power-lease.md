@@ -105,6 +105,20 @@ Whichever of the agent and the watchdog exited last had to release an owner's en
 
 The watchdog runs `nvidia-smi` instead of loading NVML, so a driver that hangs cannot block it. Only a mock of that program was tested.
 
+For AMD and Intel, the kernel's DRM client usage stats name each process's GPUs, and their hwmon files have the limit. With the unit's three capabilities, reading another user's `fdinfo` failed with `EACCES`.
+`CAP_SYS_PTRACE` would let the watchdog read every process's memory, so it runs `grep` as the engine's user instead. That access was tested on a real process, and the formats only on mocks.
+
+## An engine that leaves the home while it is suspended
+
+It computes its old work when it is continued, and the new watchdog does not have it ([K2391](bugs/K2391.md)).
+
+| Option | Verdict |
+|---|---|
+| Continue it once the budget covers it alone | The first rule. Two engines drew 536 W under 420 W |
+| Wait for a budget that covers the other engines too | A home with power for one GPU would never release it. Not built |
+| Kill it | The restart loads a model, above the lease too. Not built |
+| **Reserve its watts, which the watchdog subtracts** | Chosen. The guard reserves only under a budget that covers the engine, so one that never fits costs the others nothing |
+
 ## What failed
 
 - **The watchdog killed a healthy engine.** An agent restarted without a gauge assumed that its
@@ -137,7 +151,7 @@ If your own engine is suspended or may have work, an exiting watchdog starts a g
 |---|---|
 | 120 s after the engine's last suspension or charged call | Runs |
 | When a watchdog starts that has the engine | Is that watchdog's |
-| When one starts that lacks it, and it is not suspended | Runs |
+| When one starts that lacks it, and it is not suspended | Runs. Before the end of a suspension, the guard reserves its watts for 120 s, and waits 3 s |
 | At SIGTERM, after the agent's clean exit | Runs |
 | At any other SIGTERM, or a kill | Is suspended if it may have work, until a watchdog runs |
 

@@ -4,7 +4,7 @@
 
 **Rank:** 3
 
-**Issue:** A rollout does not test a home's GPU that gets no power for 60 s, as when another GPU's streams last longer
+**Issue:** A rollout does not test a GPU that its home's budget does not cover during the trial, even alone
 
 **Workaround:** Start with homes that have power for all GPUs
 
@@ -14,10 +14,12 @@
 
 **Cause:** The busy GPU kept the power, and a probe preempts no request.
 
-**Fix:** During a trial, a GPU that has completed a request takes no new work while another that needs its power has completed none, for at most 60 s. The rollout's wait also ends after 60 s, and a probe that found no power does not fail the GPU.
+**Fix:** During a trial, a GPU that has completed a request takes no new work while another that needs its power has completed none. That ends 60 s after its own streams have, and until they end the trial neither passes nor times out. On real processes with power for one of two GPUs and long streams, the rollout had completed after 40 s with one GPU untested. It now completes after 61 s with both tested. A probe that found no power does not fail a GPU.
 
-**Test:** `tests/rollouts/test_trial.py::test_busy_gpu_gives_its_power_to_one_that_the_trial_has_not_tested`, `tests/rollouts/test_phases.py::test_gpu_without_power_holds_no_permit_for_the_whole_trial`, and the expected failure `test_phase_needs_a_probe_of_each_gpu`
+**Test:** `tests/rollouts/test_trial.py::test_busy_gpu_gives_its_power_to_one_that_the_trial_has_not_tested`, `test_busy_gpu_yields_for_as_long_as_its_streams_last`, `test_trial_neither_passes_nor_fails_while_a_gpu_yields_its_power`, `tests/rollouts/test_phases.py::test_gpu_without_power_holds_no_permit_for_the_whole_trial`, and the expected failure `test_phase_needs_a_probe_of_each_gpu`
 
-**Cost:** Such a home takes no new work while its first GPU's streams end.
+**Cost:** Such a home takes no new work, and keeps its permit, while its first GPU's streams end.
 
-**Why it remains:** The test would need either power above the lease, or to cut a stream. Waiting without limit would let one home's budget stop a rollout.
+**Why it remains:** A test of a GPU that the budget does not cover would exceed the lease.
+
+**Failed attempts:** Waiting for such a GPU was the first rule. The home kept its permit for the whole `--trial-s`, and passed untested all the same. Waiting without a limit would let one home's budget stop a rollout.

@@ -21,3 +21,5 @@
 **Cost:** Inflated counts that only samples show are caught later, and not at all if many homes inflate them for the same tenants.
 
 **Why it remains:** The samples then equal those of a home that inflates these requests. Only a second run of a customer's request on another home could tell them apart, and P2 forbids that.
+
+**Failed attempts:** A prototype let anomalous samples only start an examination with canaries. It passed the expected failure. But a home that recognised canaries and inflated two tenants' prompts was then quarantined by none of three routers, where all three do it within a minute. An operator can release an honest home, and nobody would notice the other, so it was not kept.

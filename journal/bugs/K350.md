@@ -25,3 +25,5 @@ On three homes with one slot and requests of 20 s, a home that turned bad got 5,
 **Cost:** An honest, busy GPU that fails two canaries by rounding, about one examination in 50, takes no new work for a few seconds. See also K380.
 
 **Failed attempts:** Waiting until the router's view shows a free slot. That view is up to 5 s old, so each canary waited 5 s, and the busy homes still got none. Counting busy controls like missing ones caused K380.
+
+For the remainder, a prototype kept one slot of each GPU from customers. With four slots, all three routers then quarantined the bad home within 70 s, against none. But the fleet ran at most 12 streams instead of 16, and homes with one slot, as every Ollama has, completed no request at all.

@@ -19,3 +19,5 @@
 **Cost:** An invalid request can wait longer for its 400 in a busy fleet.
 
 **Why it remains:** A home that passes every control and refuses one request sends the same messages as an honest home with an invalid request. Whatever number of refusals decides, that many faulty homes can give them, and asking every home would let one invalid request occupy the fleet. No router runs an engine that could break the tie.
+
+**Failed attempts:** A prototype needed three refusals. It passed the expected failure, but three refusing homes then failed the same valid request. Each invalid request ran on three homes instead of two, and an answer that violates its schema was generated three times, unbilled. It moves the threshold at the cost of every invalid request, so it was not kept.

@@ -4,7 +4,7 @@
 
 **Rank:** 1
 
-**Issue:** A home can exceed its budget for 0.5 s after a freeze, or if its configured watts are too low and `nvidia-smi` reports no limit for its GPU
+**Issue:** A home can exceed its budget for 0.5 s after a freeze, or if its configured watts are too low and its GPU's driver reports no limit
 
 **Workaround:** Set the watts from the GPU's power limit
 
@@ -14,13 +14,13 @@
 
 **Cause:** In each case the node lacked the control or the information.
 
-**Fix:** With `watchdog = "off"`, only the testbed's fake engines get work. Every 2 s the watchdog reads the enforced power limit of the NVIDIA GPUs that hold each engine's model. If that exceeds `idle_watts` plus `active_watts`, agent and watchdog count it instead ([power-lease.md](../power-lease.md#configured-watts-that-are-too-low)). On real processes with a mock `nvidia-smi`, a home whose limit was 1 W above its budget offered no slot, and served again at 1 W more. No GPU was available for a test.
+**Fix:** With `watchdog = "off"`, only the testbed's fake engines get work. Every 2 s the watchdog reads the enforced power limit of the NVIDIA, AMD or Intel GPUs that hold each engine's model. If that exceeds `idle_watts` plus `active_watts`, agent and watchdog count it instead ([power-lease.md](../power-lease.md#configured-watts-that-are-too-low)). On real processes with a mock `nvidia-smi`, a home whose limit was 1 W above its budget offered no slot, and served again at 1 W more. No GPU was available for a test.
 
 **Test:** `tests/node/test_power_limits.py`, whose last test shows the open part; `tests/node/test_limit_changes.py::test_real_engine_gets_no_work_without_a_watchdog`. `tests/node/test_reclaim.py::test_home_without_a_watchdog_stops_an_engine_that_ignores_cancels` still fails for a fake engine, which draws no power.
 
-**Cost:** A home with a real engine and "off" must be configured again. Two runs of `nvidia-smi` every 2 s. A GPU that is configured below its limit, against the manual, needs a budget for the limit.
+**Cost:** A home with a real engine and "off" must be configured again. Two runs of `nvidia-smi` every 2 s, or on AMD and Intel one of `grep` for each process of an engine. A GPU that is configured below its limit, against the manual, needs a budget for the limit.
 
 **Why it remains:** No program on the node can end either case.
 
-- *Wrong watts without a reported limit,* which includes the host's share. Take two homes with the same configuration, panel and readings, which draw different power. The agent gets the same inputs in both, so it runs the same work. It could keep the second within its budget only by running nothing in the first. Other vendors' drivers could supply their limits in the same way; that was not built.
+- *Wrong watts without a reported limit,* which includes the host's share. Take two homes with the same configuration, panel and readings, which draw different power. The agent gets the same inputs in both, so it runs the same work. It could keep the second within its budget only by running nothing in the first.
 - *A freeze.* A hypervisor can pause a machine between any two instructions, with no notice, and the panel can lower the budget meanwhile. At the thaw, the GPU continues the kernels that are already queued before any process runs. So the delay can shrink but not reach 0, unless no work is ever queued.

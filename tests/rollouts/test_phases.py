@@ -192,7 +192,7 @@ def test_gpu_without_power_holds_no_permit_for_the_whole_trial():
     assert (metro.state.stop_reason, metro.coordinator.progress.phase_index) == ("", 1)
 
 
-@expect_failure("K1762: the busy GPU keeps the power")
+@expect_failure("K1762: the budget never covers the GPU")
 def test_phase_needs_a_probe_of_each_gpu():
     metro = ModelMetro(1, "no power for the second GPU")
     metro.run_steps(200)
