@@ -21,3 +21,5 @@
 **Cost:** None.
 
 **Why it remains:** A stopped panel and a cut that silences it look the same. Releasing the engine would run its possible work above the lease, which was K194.
+
+**Failed attempts:** A prototype's guard kept the panel's last answer during a silence, if the agent had exited cleanly. On real processes the idle engine then stayed running. But an engine that ignores a disconnect generated 248 tokens in the 5 s after a silent cut's deadline, which is [K194](K194.md) again. The engine's CPU time is too weak a sign to separate the two: that mock, which sleeps while its GPU would work, used 1% of a core.

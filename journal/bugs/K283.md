@@ -24,4 +24,4 @@ For an unknown server no fix is possible. One that obeys a disconnect and one th
 
 **Cost:** A partial cut relies on Ollama's measured behaviour, and not on a reading.
 
-**Failed attempts:** None.
+**Failed attempts:** A prototype treated every server like Ollama. It passed the expected failure. On real processes, three streams were cut to a lease for one slot. A server that obeys a disconnect then generated 148 tokens in 3 s, which is one stream. One that closes the connection too but goes on generated 444, which is all three, and was never signalled. Six tests of the lease failed as well.

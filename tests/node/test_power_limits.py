@@ -62,12 +62,12 @@ async def test_limit_is_the_sum_of_the_gpus_of_the_engines_processes(
         set_gpus(processes=processes, limits=limits)
         task = asyncio.create_task(power_limits.watch_power_limits(build_node_config(), [engine]))
         await wait_for_limit(550.5)
-    (tmp_path / "limits").unlink()
-    await sleep(0.2)
-    assert engine.record.limit_watts == 550.5
-    engine.process = None
-    set_gpus(limits="GPU-a, 100.00\nGPU-b, 100.00\n")
-    await wait_for_limit(200)
+        (tmp_path / "limits").unlink()
+        await sleep(0.2)
+        assert engine.record.limit_watts == 550.5
+        engine.process = None
+        set_gpus(limits="GPU-a, 100.00\nGPU-b, 100.00\n")
+        await wait_for_limit(200)
     task.cancel()
 
 
