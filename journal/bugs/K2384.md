@@ -18,6 +18,4 @@
 
 **Test:** `tests/simulator/test_renamed_metro.py::test_repeat_of_an_earlier_key_returns_its_answer`, which has the open part as an expected failure
 
-**Cost:** By reading, a lost name also stops the background job that appends owed turns to that name's conversations. Let running turns finish before a renaming.
-
 **Failed attempts:** None. The remainder was found at the end of a session, and needs a voter that can sign for its earlier name.

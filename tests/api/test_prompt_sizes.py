@@ -258,6 +258,24 @@ async def test_truncation_allows_for_large_images(sdk, service, catalogue, evide
     assert context_tokens / 4 < image_count * image_tokens < context_tokens
 
 
+@pytest.mark.parametrize(
+    "has_evidence",
+    [True, pytest.param(False, marks=expect_failure("K2421: no engine has counted such an image"))],
+)
+async def test_truncation_keeps_small_images_that_fit(
+    sdk, service, catalogue, monkeypatch, has_evidence
+):
+    catalogue.set_entries({MODEL: Model(context_tokens=8192)})
+    turn = [{"role": "user", "content": [IMAGE]}, {"role": "assistant", "content": "It is dark."}]
+    if has_evidence:
+        monkeypatch.setitem(USAGE, "prompt_tokens", 30)
+        await send_truncated(sdk, service, turn[:1])
+        monkeypatch.setitem(USAGE, "prompt_tokens", 2030)  # Mostly text, which proves nothing.
+        await send_truncated(sdk, service, [*turn, {"role": "user", "content": "word " * 2000}])
+    items = [*turn * 60, {"role": "user", "content": "Thanks."}]
+    assert len(await send_truncated(sdk, service, items)) == len(items)
+
+
 @pytest.mark.parametrize("evidence", ["completion", "stream", "retry"])
 async def test_router_that_forwards_learns_the_size_of_images(
     sdk, service, catalogue, monkeypatch, evidence

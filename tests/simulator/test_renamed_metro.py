@@ -12,11 +12,13 @@ from hearthline.router.config import MetroConfig
 from hearthline.testbed.fake_engine.config import MODEL
 from hearthline.testbed.scenario import Metro, Tenant
 from hearthline.testbed.simulator.router import create_credentials
+from tests.support.conversation_client import Client
 from tests.support.expected_failures import expect_failure
 from tests.support.journal_simulation import restore_database
 from tests.support.simulation.forwarding import set_routing
 from tests.support.simulator import METRO
 from tests.support.sweep.batches import upload_file
+from tests.support.sweep.conversations import SECRET
 from tests.support.sweep.fleet import ENTRY_ROUTER, METRO_ROUTERS, Fleet
 
 
@@ -104,6 +106,26 @@ def test_another_metro_forwards_an_earlier_id():
         await fleet.wait_for_erasure("private")
 
     fleet.run(run_steps)
+
+
+def test_delete_erases_the_turns_of_an_earlier_name_that_is_declared_lost():
+    """K2441."""
+    client = Client()
+    fleet = client.fleet
+
+    async def run_steps():
+        await client.create_turn()
+        await rename_metro_everywhere(fleet, "aurora")
+        weights = {"entry": 1, "aurora": 1, METRO: 0}
+        await set_routing(fleet.cluster, Routing(1, weights, lost_metros=(METRO,)))
+        for router_id in METRO_ROUTERS:
+            fleet.cluster.routers[router_id].pause()
+        assert await client.call("DELETE", client.path) == 503
+        for router_id in METRO_ROUTERS:
+            fleet.cluster.routers[router_id].resume()
+        await fleet.wait_for_erasure(SECRET)
+
+    client.run(run_steps)
 
 
 @pytest.mark.parametrize(

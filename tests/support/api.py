@@ -152,6 +152,9 @@ class ScriptedService:
     def is_in_lost_metro(self, target_id: str) -> bool:
         return False
 
+    async def is_lost_with_metro(self, target_id: str) -> bool:
+        return False
+
     async def call_turn(
         self, tenant: str, target_id: str, call: TurnCall, key: KeyProof
     ) -> RequestInfo | Outcome:

@@ -39,6 +39,7 @@ class RouterService:
         self.call_turn = reader.call_turn
         self.release_request = reader.release_request
         self.is_in_lost_metro = reader.is_in_lost_metro
+        self.is_lost_with_metro = reader.is_lost_with_metro
         self.report_delivery = reader.report_delivery
         self.list_pending_receipts = reader.list_pending_receipts
         self.describe = reader.describe

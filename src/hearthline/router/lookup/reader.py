@@ -47,7 +47,6 @@ class RequestReader:
     ) -> None:
         self.query_accepting_router = resolver.query_accepting_router
         self.answer_submitter = resolver.answer_peer
-        self.is_lost_with_metro = resolver.is_lost_with_metro
         """Acts as `answer_peer`, within a `SUBMIT` call whose key has been checked."""
         self._metro = metro
         self._runtime = dependencies.runtime
@@ -72,8 +71,7 @@ class RequestReader:
             return _redact_answer(await self._resolver.answer_peer(query, sink, peer_metro))
         call = query.turn_call
         if call and query.key == NO_KEY:
-            other_metro = parse_metro(_convert_to_request_id(call.other_id))
-            if call.step not in _KEYLESS_STEPS or other_metro != peer_metro:
+            if not (call.step in _KEYLESS_STEPS and await self._has_id(peer_metro, call.other_id)):
                 raise RequestError(failures.INVALID_API_KEY)
             query = Query(Operation.POLL, query.tenant, query.request_id, turn_call=call)
             return await self._resolver.answer_peer(query, sink, peer_metro)
@@ -94,6 +92,15 @@ class RequestReader:
         except RequestError as error:
             raise failures.create_client_error(error.failure, self._runtime.add_jitter) from None
         return await self._resolver.answer_peer(query, sink, peer_metro)
+
+    async def _has_id(self, metro: str, target_id: str) -> bool:
+        """Return whether the ID has the present or an earlier name of `metro`."""
+        if not (name := parse_metro(_convert_to_request_id(target_id))) or name == metro:
+            return name == metro
+        try:
+            return await self._resolver.find_present_name(name) == metro
+        except StorageError:
+            raise RequestError(failures.ARCHIVE_UNAVAILABLE) from None
 
     def list_pending_receipts(self) -> list[str]:
         """Return the request IDs of the receipts that an exit of this process would lose."""
@@ -209,6 +216,9 @@ class RequestReader:
 
     def is_in_lost_metro(self, target_id: str) -> bool:
         return self._resolver.is_in_lost_metro(_convert_to_request_id(target_id))
+
+    async def is_lost_with_metro(self, target_id: str) -> bool:
+        return await self._resolver.is_lost_with_metro(_convert_to_request_id(target_id))
 
     async def follow(
         self, tenant: str, request_id: str, cursor: Cursor, sink: Sink, key: KeyProof

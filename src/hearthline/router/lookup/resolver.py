@@ -186,12 +186,13 @@ class Resolver:
         return self._metros.is_lost(parse_metro(request_id))
 
     async def is_lost_with_metro(self, request_id: str) -> bool:
-        """Act as `is_in_lost_metro`, unless that metro is known to serve under another name."""
+        """Act as `is_in_lost_metro`, unless that metro may still serve under another name."""
         if not (self.is_in_lost_metro(request_id) and (metro := parse_metro(request_id))):
             return False
-        with contextlib.suppress(RequestError, StorageError):
-            metro = await self.find_present_name(metro)
-        return self._metros.is_lost(metro)
+        try:
+            return self._metros.is_lost(await self.find_present_name(metro))
+        except (RequestError, StorageError):
+            return False
 
     def describe_unlisted_metro(self, metro: str, absence: Failure) -> Failure:
         """Return the failure for an ID of a metro that this router has no address of.

@@ -7,6 +7,8 @@ from hearthline.router.placement.prompts import MEDIA_TOKENS
 
 _MIN_ESTIMATE_RATIO = 0.7
 """The lowest estimate over the true count, for most text. See journal/prompt-estimates.md."""
+MAX_ESTIMATE_RATIO = 3.0
+"""The highest one."""
 
 _DEFAULT_TOKENS = MEDIA_TOKENS / _MIN_ESTIMATE_RATIO
 _MAX_TOKENS = 16_384
@@ -17,7 +19,7 @@ _MAX_ENTRY_COUNT = 10_000
 
 
 class MediaSizes:
-    """The sizes above the default that this router's requests have shown, by tenant and model."""
+    """The sizes that this router's requests have shown, by tenant and model."""
 
     def __init__(self) -> None:
         self._token_counts: dict[tuple[str, str], float] = {}
@@ -25,7 +27,10 @@ class MediaSizes:
     def estimate_max_tokens(self, tenant: str, model: str, prompt: Prompt) -> int:
         """Return the most tokens that `prompt` is likely to have, without its template's."""
         media_tokens = self._token_counts.get((tenant, model), _DEFAULT_TOKENS)
-        return math.ceil(_estimate_text_tokens(prompt) + media_tokens * prompt.features.media_count)
+        return math.ceil(
+            count_text_tokens(prompt) / _MIN_ESTIMATE_RATIO
+            + media_tokens * prompt.features.media_count
+        )
 
     def record_count(self, work: Work, prompt_tokens: int) -> None:
         self._record_sample(work, prompt_tokens, _SAFETY_FACTOR)
@@ -40,14 +45,20 @@ class MediaSizes:
         if not (media_count := work.prompt.features.media_count):
             return
         key, counts = (work.info.tenant, work.info.model), self._token_counts
-        sample = factor * (prompt_tokens - _estimate_text_tokens(work.prompt)) / media_count
-        token_count = min(max(sample, _DECAY_FACTOR * counts.pop(key, 0.0)), _MAX_TOKENS)
-        if token_count > _DEFAULT_TOKENS:
+        min_count, max_count = (
+            factor * (prompt_tokens - count_text_tokens(work.prompt) / ratio) / media_count
+            for ratio in (_MIN_ESTIMATE_RATIO, MAX_ESTIMATE_RATIO)
+        )
+        # The text's count is uncertain, so the size changes only as far as the sample proves.
+        earlier = counts.pop(key, 0.0)
+        floor = max(1.0, min(max_count, earlier or _DEFAULT_TOKENS, _DEFAULT_TOKENS))
+        token_count = min(max(min_count, floor, _DECAY_FACTOR * earlier), _MAX_TOKENS)
+        if token_count != _DEFAULT_TOKENS:
             counts[key] = token_count
             if len(counts) > _MAX_ENTRY_COUNT:
                 del counts[next(iter(counts))]
 
 
-def _estimate_text_tokens(prompt: Prompt) -> float:
-    text_tokens = prompt.token_count - MEDIA_TOKENS * prompt.features.media_count
-    return text_tokens / _MIN_ESTIMATE_RATIO
+def count_text_tokens(prompt: Prompt) -> int:
+    """Return the part of the prompt's estimate that is not for its media."""
+    return prompt.token_count - MEDIA_TOKENS * prompt.features.media_count

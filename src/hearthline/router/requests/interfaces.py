@@ -276,6 +276,9 @@ class RequestService(Protocol):
     def is_in_lost_metro(self, target_id: str) -> bool:
         """Return whether the operator has declared a request's or a conversation's metro lost."""
 
+    async def is_lost_with_metro(self, target_id: str) -> bool:
+        """Act as `is_in_lost_metro`, unless that metro may still serve under another name."""
+
     async def call_turn(
         self, tenant: str, target_id: str, call: TurnCall, key: KeyProof
     ) -> RequestInfo | Outcome:

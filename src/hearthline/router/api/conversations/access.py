@@ -25,6 +25,7 @@ from hearthline.archive.concurrency import MAX_CONCURRENT_CALLS, map_concurrentl
 from hearthline.journal.conversations import StoredTurn
 from hearthline.journal.records import Outcome, RequestInfo
 from hearthline.protocol.errors import Failure, RequestError
+from hearthline.protocol.request_ids import parse_metro
 from hearthline.registry.key_proofs import NO_KEY, KeyProof
 from hearthline.router import failures
 from hearthline.router.api.connection import Request
@@ -112,8 +113,7 @@ class ConversationAccess:
         A turn stays pending while its metro is lost or its outcome is damaged. Either may pass.
         """
         document = await self.store.load_document()
-        is_lost = self._service.is_in_lost_metro
-        response_ids = [each for each in document.pending_ids if not is_lost(each)]
+        response_ids = await self._exclude_lost_ids(document.pending_ids)
         results = await map_concurrently(self._read_turn, response_ids)
         ended = await self._end_turns(dict(zip(response_ids, results, strict=True)))
         return await expand_stubs(self.store, ended or document)
@@ -214,14 +214,14 @@ class ConversationAccess:
     async def continue_erasures(self, max_count: int) -> bool:
         """Erase up to `max_count` responses. Return whether no write that was sent owes more."""
         document = await self.store.load_document(allows_deleted=True)
-        is_lost = self._service.is_in_lost_metro
-        is_blocked = document.list_erasing_ids() and all(map(is_lost, document.list_erasing_ids()))
+        response_ids = document.list_erasing_ids()
+        is_blocked = response_ids and not await self._exclude_lost_ids(response_ids)
         if not (is_blocked or document.is_deleted):
             # The write that follows an erasure marker may be late, and fails after this one.
             document = await self.store.update_document(replace, allows_deleted=True)
         await erase_overflows(self.store, document)
         response_ids = document.list_erasing_ids()
-        due_ids = [each for each in response_ids if not is_lost(each)]
+        due_ids = await self._exclude_lost_ids(response_ids)
         self._runtime.rng.shuffle(due_ids)  # Those that fail must not use up every pass.
         return await self._erase_responses(due_ids[:max_count]) == len(response_ids)
 
@@ -248,6 +248,11 @@ class ConversationAccess:
         await self.store.update_document(mark_linked)
         return True
 
+    async def _exclude_lost_ids(self, response_ids: Sequence[str]) -> list[str]:
+        samples = {parse_metro(each): each for each in response_ids}
+        is_lost = {name: await self._service.is_lost_with_metro(i) for name, i in samples.items()}
+        return [each for each in response_ids if not is_lost[parse_metro(each)]]
+
     async def _erase_responses(self, response_ids: Sequence[str]) -> int:
         """Return how many were erased. A failure stops no other, and a lost metro causes none."""
         errors: list[RequestError] = []
@@ -258,7 +263,7 @@ class ConversationAccess:
             except RequestError as error:
                 if failures.is_absence(error):
                     return True
-                if not self._service.is_in_lost_metro(response_id):
+                if not await self._service.is_lost_with_metro(response_id):
                     errors.append(error)
                 return False
             return True

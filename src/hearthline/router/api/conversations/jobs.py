@@ -103,7 +103,7 @@ class ConversationJobs:
                 if outcome and outcome.conversation_state:
                     await owed_turns.retain_outcome(outcome)
             self._retained_ids.add(response_id)
-        if self._service.is_in_lost_metro(conversation_id):
+        if await self._service.is_lost_with_metro(conversation_id):
             return
         try:
             async with asyncio.timeout(_SETTLE_TIMEOUT_S):

@@ -17,6 +17,7 @@ from hearthline.router.api.errors import TOKENIZER_UNAVAILABLE
 from hearthline.router.api.parsing import ParsedRequest, build_engine_request
 from hearthline.router.api.responses.tools import JsonObject
 from hearthline.router.catalogue import Catalogue
+from hearthline.router.placement.media_sizes import MAX_ESTIMATE_RATIO, count_text_tokens
 from hearthline.router.placement.prompts import MEDIA_TOKENS, build_prompt, estimate_text_tokens
 from hearthline.router.requests.recount import count_marker_tokens
 from hearthline.router.requests.token_counter import TokenCounter
@@ -30,8 +31,6 @@ _STEP_COUNT = 4
 _ANSWER_SHARE = 1 / 8
 """The share of the context left for the answer to a request without `max_output_tokens`."""
 _MAX_ANSWER_SHARE = 1 / 2
-_MAX_ESTIMATE_RATIO = 3.0
-"""The highest estimate over the true count, for most text. See journal/prompt-estimates.md."""
 
 
 class PromptSizes:
@@ -104,7 +103,7 @@ class PromptSizes:
         request = call.run_parser(lambda: build_engine_request(fields, model))
         prompt = call.run_parser(lambda: build_prompt("", request, msgspec.json.encode(request)))
         marker_tokens = count_marker_tokens(prompt)
-        if prompt.token_count > _MAX_ESTIMATE_RATIO * limit:
+        if count_text_tokens(prompt) > MAX_ESTIMATE_RATIO * limit:
             return False
         if not prompt.features.media_count and len(prompt.body) + marker_tokens <= limit:
             return True  # A token has at least one byte.
