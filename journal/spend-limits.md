@@ -44,17 +44,18 @@ Likewise, each committed answer can be fetched and billed, so unread answers for
 The ledger's sum is an upper bound, which suits a retryable refusal. A stop is irreversible, so `router/limits/known_costs.py` keeps a lower bound beside it.
 
 - **It adds to one poll's bills and unread answers the requests that still ran 2 s after that poll.** None of them can be in that poll. The highest sum over the recent polls counts, which covers the delay from an outcome to its bill. A poll of all metros also lowers the earlier ones, since a delete frees an unread answer. Only the coordinator's clock is used.
-- **From 90% of the limit on, an owner reports the real output of each request that has outgrown its reservation,** by reservation ID. So an adopter's report replaces its predecessor's. An entry lapses after 1.5 s, and an owner whose session may have ended sends none.
+- **From 90% of the limit on, an owner reports the real output of each request that has outgrown its reservation,** by reservation ID. Once the upper bound reaches the limit, it reports every open stream, with a lower bound on its prompt. So an adopter's report replaces its predecessor's. An entry lapses after 1.5 s, and an owner whose session may have ended sends none.
 - **A finished request keeps its cost** only if it has completed, had an open stream, or was ordered for later.
 - **It is only in memory.** A new coordinator, a lost report and a router of release 0.9.0 can only lower it.
 - No request without an open stream stops. It would be free, so routers that decided at once stopped all of them ([K1994](bugs/K1994.md)). A closed stream's output does not count ([K1993](bugs/K1993.md)).
+- **No request fails until some output has outgrown its reservation.** So a tenant that always sets a low `max_tokens` keeps the guarantee of release 0.9.0, also when its limit is lowered.
 - A stream stops if that sum reaches the limit even without it, so a sole one finishes.
 
 ## Decisions before the commit
 
 Three rules must hold: the limit is kept, a tenant below it is admitted, and every completion can be fetched (P2). So whatever commits as a completion counts in full until it is billed, expires or is deleted. The limit acts only before that commit.
 
-- **A long answer without an open stream** asks the tenant's coordinator, from 90% of the limit on. That admits it if the known costs are below the limit, and adds its cost to them. Otherwise it commits as a failure with the limit's code. One router decides in order, and such an answer counts in no known cost while it runs. So none fails because of another that is then free ([K1994](bugs/K1994.md)). Blocking calls, background and flex requests, batches' lines, conversations' turns and streams that wait for a validation all take this path.
+- **An answer without an open stream** asks the tenant's coordinator: a long one from 90% of the limit on, and any other once the upper bound has reached the limit. That admits it if the known costs are below the limit, and adds its cost to them. Otherwise it commits as a failure with the limit's code. One router decides in order, and such an answer counts in no known cost while it runs. So none fails because of another that is then free ([K1994](bugs/K1994.md)). Blocking calls, background and flex requests, batches' lines, conversations' turns and streams that wait for a validation all take this path.
 - **A stopped Responses stream sends the items that its first tool call held back,** without their `done` events. So its counted output is billed, like that of any stream ([K2381](bugs/K2381.md)).
 - **An answer without a client or a key** would hold part of the limit for up to 30 days ([K1722](bugs/K1722.md)). It commits at once only while at most 5% of the limit is unbilled. Otherwise it stays in `AWAITING_READER`, and its node keeps the output. Any call with its ID commits it, and the usual 30 s without a reader cancel it. A client cannot tell that from a slower GPU, so a wrong guess breaks no promise, unlike the immediate cancel of [K1991](bugs/K1991.md). An answer with over 400 bytes for each token, as with `top_logprobs`, does not wait, because 16 MiB of unconfirmed output make a node refuse work.
 - **Unknown means complete.** After 1 s, and with a coordinator of release 0.9.0, the answer is committed and billed.
@@ -66,6 +67,14 @@ Three rules must hold: the limit is kept, a tenant below it is admitted, and eve
 | Deliver a late fetch at the limit, and bill nothing | Not built. A tenant sets its own limits, so it could fetch any answer for free |
 | Always wait for the reader | Not built. A tenant far below its limit would lose the late fetches that others have |
 | **Decide before the commit** | Eight answers of 30 cents under a limit of 100 are billed 120 as blocking calls, background or flex requests, turns or lines. Four complete and four fail |
+
+Long answers can use what other running requests have reserved. These simulations have a limit of 200 cents. In the second, the reserved requests outlast the long ones.
+
+| Option | Blocking calls | Streams |
+|---|---|---|
+| A request within its reservation is neither counted nor ended | 280, 352 | 280, 352 |
+| It is counted, and only long answers end | 240, 328 | 257 to 271, 338 |
+| **It is counted and ended like any other** | 200, 232 | 220, 217 |
 
 ## Measurements
 
@@ -82,11 +91,12 @@ These are single runs of independent model-written reproductions, with real rout
 
 ## Costs
 
-- A request without a low `max_tokens` can fail at the limit. Release 0.9.0 promised that this never happens.
+- Once an answer has outgrown its reservation, any request of that limit can fail at it. Release 0.9.0 promised that this never happens.
 - An answer that fails at its commit was computed for nothing, and its home is not paid.
 - Near a limit, a long answer without a stream waits one round trip to the coordinator.
 - Unread answers without keys can hold about 5% of a limit, which then gives retryable refusals. Beyond that, such an answer is cancelled if its client stays away for 30 s, and delays its router's drain as long. Release 0.9.0 completed it if the generation ended sooner.
-- The lower bound lacks the prompts of running requests, and the output of those within their reservations. So beside long answers, the limit can be exceeded by those reservations ([K1269](bugs/K1269.md)).
+- A stop follows the limit by up to about 2 s, whose output is billed ([K1269](bugs/K1269.md)).
+- From 80% of a limit on, each router with a running request renews a holding.
 - After a router's crash, its requests' excess counts twice for about 80 s in the upper bound, and its lease is unusable ([K1663](bugs/K1663.md)).
 - A coordinator writes to the journal when a lease grows, and about every 15 s for a limit that is in use. A tenant without a spend limit causes no write, and one attribute read for each request twice a second.
 - Retryable refusals for bursts that are very large against the remainder ([K1664](bugs/K1664.md)).

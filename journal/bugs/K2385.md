@@ -10,6 +10,6 @@
 
 **Cause:** A settlement removes the reservations of running requests from their holder. It then released its lease early ([K2144](K2144.md)), and ignored their outputs.
 
-**Fix:** A holder whose request has outlasted a settlement keeps its lease for the usual two minutes.
+**Fix:** A finished request opens the holding again ([K2426](K2426.md)).
 
-**Test:** `tests/router/test_running_costs.py::test_holding_waits_for_the_output_of_a_request_that_outlasts_its_settlement`
+**Test:** `tests/simulator/test_spend_conservation.py::test_answers_that_outlast_their_holding_raise_the_mean_output`

@@ -36,12 +36,13 @@ pytestmark = pytest.mark.filterwarnings("ignore:coroutine .* was never awaited")
 class SpendingTenant:
     """Sends requests through every router. Only output has a price: 100 tokens cost a cent."""
 
-    def __init__(self, seed, limit_cents):
+    def __init__(self, seed, limit_cents, has_prompt_price=False):
         gpu_classes = (GpuClass("gpu", 1, 64, 50_000, 40, 0.0, 50, 4),)
         self.fleet = Fleet(metros=METROS, forwarding=False, gpu_classes=gpu_classes, seed=seed)
         self.rng = random.Random(seed)
         self.codes = collections.Counter()
         self._limit_cents = limit_cents
+        self._prompt_rate = 1000 * NANO_USD_PER_TOKEN * has_prompt_price
         self._unread_ids, self._tasks = [], []
 
     def run(self, send_traffic):
@@ -62,7 +63,7 @@ class SpendingTenant:
             await asyncio.sleep(35)
             return sum_billed_cents(self)
 
-        rates = Rates(0, 0, 1000 * NANO_USD_PER_TOKEN)
+        rates = Rates(self._prompt_rate, self._prompt_rate, 1000 * NANO_USD_PER_TOKEN)
         with mock.patch.object(Catalogue, "get_rates", lambda *_: rates):
             return self.fleet.run(run_steps)
 
@@ -412,15 +413,50 @@ def test_delete_of_unread_answers_frees_the_limit():
     assert tenant.codes == {None: 1}
 
 
-@expect_failure("K1269: long answers can use the part of a limit that others have reserved")
 def test_long_answers_beside_reserved_ones_stay_within_the_limit():
+    """K1269."""
     tenant = SpendingTenant(1, limit_cents=200)
 
     async def send_traffic():
         await tenant.send_requests(2, 4, token_count=2000, max_output_tokens=None)
         await tenant.send_requests(0.5, 12, token_count=2000, max_output_tokens=2000)
 
-    assert tenant.run(send_traffic) <= 200 + len(METROS) * 20
+    assert 200 <= tenant.run(send_traffic) <= 200 + len(METROS) * 20
+
+
+@pytest.mark.parametrize("kind", ["blocking", "stream"])
+def test_reserved_answers_that_outlast_long_ones_stay_within_the_limit(kind):
+    """K1269. The long answers use the limit that the others have reserved, and end first."""
+    tenant = SpendingTenant(1, limit_cents=200)
+
+    async def send_traffic():
+        await tenant.send_requests(4, 4, [kind], token_count=1200, max_output_tokens=None)
+        await tenant.send_requests(1, 4, [kind], token_count=4000, max_output_tokens=4000)
+
+    assert 200 <= tenant.run(send_traffic) <= 200 + 40
+
+
+def test_prompts_of_long_streams_count_against_the_limit():
+    """K1269. The prompts cost half of the limit."""
+    tenant = SpendingTenant(1, limit_cents=200, has_prompt_price=True)
+    fields = {"input": "the " * 1000, "max_output_tokens": None}
+
+    async def send_traffic():
+        await tenant.send_requests(2, 5, ["stream"], token_count=2000, **fields)
+
+    assert 200 <= tenant.run(send_traffic) <= 200 + 30
+
+
+@pytest.mark.parametrize("kind", ["blocking", "stream"])
+def test_lowered_limit_ends_no_request_while_all_are_within_their_reservations(kind):
+    tenant = SpendingTenant(1, limit_cents=1000)
+
+    async def send_traffic():
+        await tenant.send_requests(1, 6, [kind], token_count=3000, max_output_tokens=3000)
+        change = UpdateTenant("tenant", spend_limit_cents=20)
+        await commit_change(tenant.fleet.cluster, tenant.select_router(), change)
+
+    assert (tenant.run(send_traffic), tenant.codes) == (180, {None: 6})
 
 
 async def fetch_statuses(tenant, request_ids, query=""):
@@ -733,3 +769,30 @@ def test_pause_does_not_reset_the_mean_output():
 
     assert tenant.run(send_traffic) <= 200
     assert SPEND_CODE not in tenant.codes
+
+
+@pytest.mark.parametrize("token_count", [3000, 6000])
+def test_answers_that_outlast_their_holding_raise_the_mean_output(token_count):
+    """K2385 and K2426. One router of the metro is the tenant's holder, and both own requests."""
+    for router_id in "north-router-0", "north-router-1":
+        tenant = SpendingTenant(1, limit_cents=token_count * 15 // 100)
+        options = {"router_id": router_id, "max_output_tokens": None}
+
+        async def send_traffic(tenant=tenant, options=options):
+            await tenant.send_requests(2, 3, ["stream"], token_count, **options)
+            await asyncio.gather(*tenant._tasks)
+            await asyncio.sleep(10)
+            await tenant.send_requests(10, 2, ["stream"], token_count, **options)
+
+        tenant.run(send_traffic)
+        assert SPEND_CODE not in tenant.codes
+
+
+@expect_failure("K1269: streams go on until their routers learn that the limit is reached")
+def test_many_streams_exceed_the_limit_by_at_most_one_request_for_each_metro():
+    tenant = SpendingTenant(1, limit_cents=400)
+
+    async def send_traffic():
+        await tenant.send_requests(10, 6, ["stream"], token_count=1000, max_output_tokens=None)
+
+    assert tenant.run(send_traffic) <= 400 + len(METROS) * 10

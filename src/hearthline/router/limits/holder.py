@@ -32,6 +32,7 @@ from hearthline.router.limits.quotas import (
 )
 from hearthline.router.limits.spend_coordinator import (
     ADMIT_COST,
+    NEAR_LIMIT_SHARE,
     SETTLEMENT_DELAY_S,
     UnreservedCost,
 )
@@ -178,8 +179,8 @@ class LeaseHolder:
         for quota in list_reserved_quotas(reservation):
             if isinstance(holding := self._holdings.get(quota), SpendHolding):
                 holding.set_cost(reservation.period, reservation.reservation_id, cost)
-                if cost:
-                    holding.add_output(output_tokens)
+            if cost and (holding := self.open_spend_holding(quota)):  # The request may outlast one.
+                holding.add_output(output_tokens)
 
     def open_spend_holding(self, quota: Quota) -> SpendHolding | None:
         """Return the holding of a running request's limit. It learns the use without a lease."""
@@ -195,6 +196,18 @@ class LeaseHolder:
     def is_near_limit(self, quota: Quota) -> bool:
         holding, limit = self._holdings.get(quota), self._quotas.get_limit(quota)
         return bool(limit and isinstance(holding, SpendHolding) and holding.is_near_limit(limit))
+
+    def may_be_near_limit(self, quota: Quota) -> bool:
+        """Return whether the registry's cost is near the limit, which needs no holding."""
+        limit = self._quotas.get_limit(quota)
+        return bool(
+            limit and self._quotas.get_reached_cost(quota, self._month) >= NEAR_LIMIT_SHARE * limit
+        )
+
+    def is_overdrawn(self, quota: Quota) -> bool:
+        """Return whether costs and reservations have reached the limit."""
+        holding, limit = self._holdings.get(quota), self._quotas.get_limit(quota)
+        return bool(limit and holding and holding.lease.used + holding.report.used >= limit)
 
     def has_room_for_unread_answer(self, quota: Quota) -> bool:
         """Return False until a renewal, which this starts, has given the fleet's use."""
@@ -218,7 +231,7 @@ class LeaseHolder:
         )
 
     async def admit_completion(
-        self, request_id: str, reservation: Reservation, cost: int
+        self, request_id: str, reservation: Reservation, cost: int, has_excess: bool
     ) -> list[Quota]:
         """Return the limits that are reached. Without any, `cost` counts against all of them.
 
@@ -229,7 +242,7 @@ class LeaseHolder:
         ]
         metros = self._list_spend_metros(self._first_routers.list_metros())
         metro = select_coordinator(reservation.tenant, metros or (self._first_routers.metro,))
-        request = UnreservedCost(request_id, quotas, cost, reservation.reservation_id)
+        request = UnreservedCost(request_id, quotas, cost, reservation.reservation_id, has_excess)
         try:
             async with asyncio.timeout(_ADMISSION_TIMEOUT_S):
                 return await self._first_routers.call(metro, ADMIT_COST, request)

@@ -59,7 +59,7 @@ class SpendReport(msgspec.Struct, frozen=True, array_like=True, gc=False):
     refundable_cost: float = math.inf
     """The part of `costs` that outcomes can still return to `balance`."""
     running_costs: dict[int, int] = {}
-    """Near the limit: the cost of each long request's output so far, by reservation ID."""
+    """Near the limit: the cost of each open stream so far, by reservation ID."""
     finished_costs: dict[int, int] = {}
     """The final costs of such requests. They are sent once, as a loss only lowers `known_cost`."""
 
@@ -109,7 +109,7 @@ class Lease(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """The coordinator may not know every holder yet, so it is small, and is renewed when used."""
     settlement: Settlement | None = None
     known_cost: int = 0
-    """`KnownCosts.compute_total` of a spend limit."""
+    """`KnownCosts.compute_total` of a spend limit, or 0 unless `SpendLedger.has_excess`."""
 
 
 def get_capacity(unit: Unit, limit: float) -> float:

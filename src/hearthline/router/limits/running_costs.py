@@ -1,8 +1,8 @@
 """Keeps this router's running requests within their spend limits. See journal/spend-limits.md.
 
 Admission cannot know an answer's length, so the owner reserves further output while it is
-generated. Reservations only refuse new requests. A stop depends on `KnownCosts` alone.
-An answer without an open stream runs to its end, and the coordinator then admits or fails it.
+generated. Reservations only refuse new requests. A request fails only if `KnownCosts` have reached
+the limit without it: an open stream at once, and any other request before its commit.
 A committed completion counts in full until it is billed or expires, so it can always be fetched.
 """
 
@@ -10,6 +10,7 @@ import asyncio
 import collections
 import heapq
 import math
+from operator import attrgetter
 from typing import NamedTuple
 
 from hearthline.billing.spend import Reservation, get_period
@@ -29,16 +30,24 @@ _LOOKAHEAD_S = 2.0
 """A request holds the output of this much more time, by which every router has learned of it."""
 _MAX_REPORTED_COUNT = 1000
 """The limit on the running requests in one report."""
+_MAX_ESTIMATED_BYTES = 256 << 10
+"""The prompts whose tokens are estimated in one round, which takes up to 16 ms."""
 
 
 class _ExcessCost(NamedTuple):
-    """What a running request holds beyond its reservation."""
+    """What a running request holds beyond its reservation. Near a limit, that can be 0."""
 
     cost_nano_usd: int
     reservation: Reservation
     request: OwnedRequest
     output_cost: int
-    """The cost of the output so far, without the prompt, whose tokens are only estimated."""
+    """The cost of the output so far."""
+    prompt_cost: int | None
+    """A lower bound, or None until it is estimated."""
+
+    @property
+    def known_cost(self) -> int:
+        return self.output_cost + (self.prompt_cost or 0)
 
 
 class RunningCosts:
@@ -93,21 +102,44 @@ class RunningCosts:
                 request.handle_event(events.CompletionAllowed())
 
     def _list_excess_costs(self) -> dict[str, _ExcessCost]:
-        excess_costs = {}
+        """Also list the requests near a limit, whose holdings then learn if that is overdrawn."""
+        excess_costs, estimated_bytes = {}, 0
+        statuses: dict[tuple[str, str, str], tuple[bool, bool]] = {}
         for request_id, request in self._requests.by_id.items():
-            if (reservation := request.state.record.reservation) and (
-                cost := _predict_cost(request, _LOOKAHEAD_S) - reservation.cost_nano_usd
-            ) > 0:
-                rates, token_count = request.info.rates, _predict_tokens(request, 0.0)
-                output_cost = rates.compute_cost(0, 0, token_count) if rates else 0
-                excess_costs[request_id] = _ExcessCost(cost, reservation, request, output_cost)
+            reservation, rates = request.state.record.reservation, request.info.rates
+            if not (reservation and rates and (token_count := _predict_tokens(request, 0.0))):
+                continue
+            if (
+                names := (reservation.tenant, reservation.key_id, reservation.project_id)
+            ) not in statuses:
+                quotas = list_reserved_quotas(reservation)
+                statuses[names] = (
+                    any(map(self._holder.may_be_near_limit, quotas)),
+                    any(map(self._holder.is_overdrawn, quotas)),
+                )
+            may_be_near_limit, is_overdrawn = statuses[names]
+            cost = max(0, _predict_cost(request, _LOOKAHEAD_S) - reservation.cost_nano_usd)
+            if not (cost or may_be_near_limit or is_overdrawn):
+                continue
+            earlier = self._excess_costs.get(request_id)
+            prompt_cost = earlier.prompt_cost if earlier else None
+            is_due = is_overdrawn and prompt_cost is None and _is_followed(request)
+            if is_due and estimated_bytes < _MAX_ESTIMATED_BYTES:
+                estimated_bytes += len(request.context.work.prompt.body)
+                prompt_cost = rates.compute_cost(*request.estimate_prompt_tokens(), 0)
+            output_cost = rates.compute_cost(0, 0, token_count)
+            excess = _ExcessCost(cost, reservation, request, output_cost, prompt_cost)
+            excess_costs[request_id] = excess
         return excess_costs
 
     def _report_outputs(self, quota: Quota, excess_costs: list[_ExcessCost]) -> None:
+        if not self._holder.is_overdrawn(quota):
+            excess_costs = [each for each in excess_costs if each.cost_nano_usd]
         running = (each for each in excess_costs if _is_followed(each.request))
-        largest = heapq.nlargest(_MAX_REPORTED_COUNT, running, key=_get_output_cost)
-        costs = {each.reservation.reservation_id: each.output_cost for each in largest}
-        self._holder.report_running_costs(quota, costs)
+        largest = heapq.nlargest(_MAX_REPORTED_COUNT, running, key=attrgetter("known_cost"))
+        if excess_costs:
+            costs = {each.reservation.reservation_id: each.known_cost for each in largest}
+            self._holder.report_running_costs(quota, costs)
 
     def _stop_requests(self, quota: Quota, excess_costs: list[_ExcessCost]) -> None:
         """Stop each open stream without which the known costs reach `quota`.
@@ -118,16 +150,12 @@ class RunningCosts:
         overdraft = self._holder.take_overdraft(quota)
         for excess in excess_costs if overdraft > 0 else ():
             request, reservation = excess.request, excess.reservation
-            if (
-                overdraft >= excess.output_cost
-                and _is_followed(request)
-                and _predict_cost(request, 0.0) > reservation.cost_nano_usd
-            ):
+            if overdraft >= excess.known_cost and _is_followed(request):
                 kind = quota.get_scope_kind(reservation.key_id)
                 request.handle_event(events.Failed(failures.SPEND_LIMIT_STOPS[kind]))
 
     def _start_outcome_check(self, summary: OutcomeSummary) -> asyncio.Task[Failure | None] | None:
-        """Near a limit, ask whether a completion that has outgrown its reservation must fail.
+        """Near a limit, ask whether a completion without an open stream must fail.
 
         One coordinator decides in order, so none fails because of another that is then free.
         """
@@ -136,19 +164,19 @@ class RunningCosts:
         reservation = request.state.record.reservation if request else None
         if not (request and reservation) or _has_open_stream(request):
             return None
-        cost = restore_charge(request.context.work).compute_cost(summary.total.completion_tokens)
-        if cost <= reservation.cost_nano_usd or not any(
-            map(self._holder.is_near_limit, list_reserved_quotas(reservation))
-        ):
+        charge = restore_charge(request.context.work)
+        has_excess = (
+            charge.compute_cost(summary.total.completion_tokens) > reservation.cost_nano_usd
+        )
+        is_in_doubt = self._holder.is_near_limit if has_excess else self._holder.is_overdrawn
+        if not any(map(is_in_doubt, list_reserved_quotas(reservation))):
             return None
+        cost = summary.compute_max_cost()
 
         async def check_outcome() -> Failure | None:
-            max_cost = summary.compute_max_cost()
-            if not (
-                quotas := await self._holder.admit_completion(request_id, reservation, max_cost)
-            ):
-                return None
-            return failures.SPEND_LIMIT_STOPS[quotas[0].get_scope_kind(reservation.key_id)]
+            quotas = await self._holder.admit_completion(request_id, reservation, cost, has_excess)
+            kinds = (each.get_scope_kind(reservation.key_id) for each in quotas)
+            return next((failures.SPEND_LIMIT_STOPS[each] for each in kinds), None)
 
         return self._runtime.spawn_task(check_outcome())
 
@@ -156,18 +184,15 @@ class RunningCosts:
         """Replace the request's predicted excess with its final one, in the same report."""
         excess = self._excess_costs.pop(work.info.request_id, None)
         predicted_cost, cost = excess.cost_nano_usd if excess else 0, summary.compute_excess_cost()
-        if record.reservation and (predicted_cost or cost):
+        if record.reservation and (excess or cost):
             period = get_period(summary.total.finished_at)
             for quota in list_reserved_quotas(record.reservation):
                 if holding := self._holder.open_spend_holding(quota):
                     holding.finish_excess_cost(predicted_cost, period, cost)
-                    if excess and len(holding.finished_costs) < _MAX_REPORTED_COUNT:
+                    is_reported = predicted_cost or self._holder.is_overdrawn(quota)
+                    if excess and is_reported and len(holding.finished_costs) < _MAX_REPORTED_COUNT:
                         known_cost = _compute_known_cost(excess.request, summary)
                         holding.finished_costs[record.reservation.reservation_id] = known_cost
-
-
-def _get_output_cost(excess: _ExcessCost) -> int:
-    return excess.output_cost
 
 
 def _has_open_stream(request: OwnedRequest) -> bool:
@@ -182,11 +207,10 @@ def _is_followed(request: OwnedRequest) -> bool:
 
 
 def _compute_known_cost(request: OwnedRequest, summary: OutcomeSummary) -> int:
-    """Return the cost of a finished request's output, or 0 if that can never be delivered."""
-    token_count = summary.ordered_tokens
+    """Return the cost of a finished request, or a lower bound if it has no open stream."""
     if summary.is_completion or _has_open_stream(request):
-        token_count = min(summary.total.completion_tokens, summary.max_tokens)
-    return summary.rates.compute_cost(0, 0, token_count) if summary.rates else 0
+        return summary.compute_max_cost()
+    return summary.rates.compute_cost(0, 0, summary.ordered_tokens) if summary.rates else 0
 
 
 def _predict_tokens(request: OwnedRequest, duration_s: float) -> int:

@@ -45,7 +45,7 @@ _SWEEP_INTERVAL_S = 2.0
 _POLL_CHECK_INTERVAL_S = 0.1
 _POLL_TIMEOUT_S = 2.0
 _JOURNAL_TIMEOUT_S = 0.75
-_NEAR_LIMIT_SHARE = 0.8
+NEAR_LIMIT_SHARE = 0.8
 _MIN_POLL_INTERVAL_S, _MAX_POLL_INTERVAL_S = 0.5, 30.0
 _MAX_UNKNOWN_S = 30.0
 """The time after which a new ledger takes the registry's cost for the metros without an answer."""
@@ -67,6 +67,8 @@ class UnreservedCost(msgspec.Struct, frozen=True):
     cost_nano_usd: int
     reservation_id: int
     """Its owner may have reported the request as running."""
+    has_excess: bool
+    """Whether its output has outgrown its reservation."""
 
 
 ADMIT_COST = FirstRouterMethod[UnreservedCost, list[Quota]](
@@ -128,6 +130,7 @@ class SpendCoordinator:
         ledgers = {each: self._ledgers[each] for each in request.quotas if each in self._ledgers}
         for ledger in ledgers.values():
             ledger.reported_at = get_time()
+            ledger.has_excess |= request.has_excess
             while get_time() < ledger.created_at + _FIRST_POLL_TIMEOUT_S and not (
                 ledger.state.is_known and ledger.polled_at > -math.inf
             ):
@@ -138,7 +141,8 @@ class SpendCoordinator:
         reached_quotas = [
             quota
             for quota, ledger in ledgers.items()
-            if not ledger.known_costs.has_delivery(request_id)
+            if ledger.has_excess
+            and not ledger.known_costs.has_delivery(request_id)
             and (limit := self._quotas.get_limit(quota)) is not None
             and max(ledger.compute_known_cost(now), ledger.state.settlement.billed) >= limit
         ]
@@ -276,8 +280,7 @@ class SpendCoordinator:
             ledger.merge_expired_holders(wall_time)
             is_recorded = self._quotas.get_reached_cost(quota, settlement.month) >= limit
             is_near = (
-                ledger.get_used() + ledger.sum_expired_leases(wall_time)
-                >= _NEAR_LIMIT_SHARE * limit
+                ledger.get_used() + ledger.sum_expired_leases(wall_time) >= NEAR_LIMIT_SHARE * limit
             )
             is_urgent = settlement.billed < limit if is_recorded else is_near
             # A new meter needs a few seconds for its first complete answer, so polls back off.
@@ -340,7 +343,7 @@ class SpendCoordinator:
             may_fall &= has_all_answers or hint == ledger.state.own_hint
             if has_risen or (has_fallen and may_fall):
                 hints[quota] = cost
-                is_urgent |= max(cost, hint) >= _NEAR_LIMIT_SHARE * limit
+                is_urgent |= max(cost, hint) >= NEAR_LIMIT_SHARE * limit
         if not (hints and (is_urgent or now > self._hinted_at + _HINT_INTERVAL_S)):
             return
         change = RecordReachedLimits(month, {f"{q.tenant}/{q.scope}": c for q, c in hints.items()})

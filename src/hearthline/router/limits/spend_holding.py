@@ -47,7 +47,6 @@ class _Period(msgspec.Struct, gc=False):
 class SpendHolding(Holding):
     __slots__ = (
         "_excess_cost",
-        "_has_long_request",
         "_holding_id",
         "_known_cost",
         "_mean_tokens",
@@ -77,8 +76,6 @@ class SpendHolding(Holding):
         """As in the last report. Without it, a reply only gives the fleet's use."""
         self._reported_at = self._usable_until = -math.inf
         self._known_cost = 0
-        self._has_long_request = False
-        """Whether a request has outlasted its period's settlement. Its output will follow."""
         self.running_costs: dict[int, int] = {}
         self.finished_costs: dict[int, int] = {}
         """Both are for the next `SpendReport`."""
@@ -99,7 +96,7 @@ class SpendHolding(Holding):
         return (
             now > self.offered_at + _LOW_USE_IDLE_TIMEOUT_S
             and self.lease.used + self.report.used < _LOW_USE_SHARE * (self._limit or 0)
-            and not (self.lease.is_provisional or self._has_long_request)
+            and not self.lease.is_provisional
             and self.estimate_output_tokens() == DEFAULT_OUTPUT_TOKENS
             and not any(each.reservations for each in self._periods.values())
         )
@@ -219,8 +216,6 @@ class SpendHolding(Holding):
             self._balance = lease.amount + reported - held - excess_change
         if settlement.period >= self.settlement.period:
             self.settlement = settlement
-            settled = (each for p, each in self._periods.items() if p < settlement.period)
-            self._has_long_request |= any(each.reservations for each in settled)
             self._periods = {p: each for p, each in self._periods.items() if p >= settlement.period}
 
     def _add_cost(self, entry: _Period, cost: int) -> None:

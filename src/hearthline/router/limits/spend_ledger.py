@@ -78,6 +78,8 @@ class SpendLedger:
         """Whether a poll since its creation was complete."""
         self.has_changed_limit = False
         """Whether the logs may still get the costs of requests from before the limit."""
+        self.has_excess = False
+        """Whether an output has outgrown its reservation. Until then, no request is ended."""
         self.known_costs = KnownCosts()
         self.created_at = self.reported_at = now
         self.polled_at = self.hinted_at = -math.inf
@@ -116,7 +118,8 @@ class SpendLedger:
             self._continue_from(max(earlier_used, report.known_used) + report.used, wall_time)
         self._add_demand(holder, report.offered, now)
         self.known_costs.add_report(spend.running_costs, spend.finished_costs, now)
-        known_cost = self.compute_known_cost(now)
+        self.has_excess |= spend.excess_cost > 0
+        known_cost = self.compute_known_cost(now) * self.has_excess
         if not state.is_known:
             return None
         amount = (

@@ -29,9 +29,11 @@ from hearthline.router.requests.journal_effects import (
     JournalEffects,
     KeyedCreation,
 )
+from hearthline.router.requests.outcomes import count_cached_tokens
 from hearthline.router.requests.readers import Readers, Stream, find_cursor_conflict
 from hearthline.router.requests.search_effects import SearchEffects
 from hearthline.router.requests.state import Phase, RequestState
+from hearthline.router.requests.token_estimates import estimate_billed_tokens
 
 _REPLAY_POLL_INTERVAL_S = 0.02
 _MIN_RATE_SAMPLE_S = 1.0
@@ -83,6 +85,13 @@ class OwnedRequest:
     @property
     def info(self) -> RequestInfo:
         return self.context.work.info
+
+    def estimate_prompt_tokens(self) -> tuple[int, int]:
+        """Return a lower bound on the billed prompt tokens, and how many of those may be cached."""
+        prompt, attempt = self.context.work.prompt, self._attempts.current
+        token_count = estimate_billed_tokens(prompt)
+        reused_tokens = attempt.reused_tokens if attempt else None
+        return token_count, count_cached_tokens(token_count, prompt, reused_tokens)
 
     def predict_tokens(self, duration_s: float) -> float:
         """Return the output after `duration_s` more at its mean rate, or 0 after the outcome."""

@@ -193,9 +193,14 @@ def set_prompt_tokens(
 
     All that may have been cached counts as cached, so that a completion would have cost no less.
     """
-    reused_tokens = prompt.token_count if progress.reused_tokens is None else progress.reused_tokens
-    cached_tokens = min(token_count, token_count * reused_tokens // max(1, prompt.token_count))
+    cached_tokens = count_cached_tokens(token_count, prompt, progress.reused_tokens)
     return msgspec.structs.replace(usage, prompt_tokens=token_count, cached_tokens=cached_tokens)
+
+
+def count_cached_tokens(token_count: int, prompt: Prompt, reused_tokens: int | None) -> int:
+    """Scale `Progress.reused_tokens` to a prompt of `token_count` tokens."""
+    reused_tokens = prompt.token_count if reused_tokens is None else reused_tokens
+    return min(token_count, token_count * reused_tokens // max(1, prompt.token_count))
 
 
 def _discard_output(result: Completed | Failure) -> Completed | Failure:
