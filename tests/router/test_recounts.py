@@ -114,6 +114,33 @@ async def test_unreadable_tokenizer_of_a_priced_model_is_found_before_any_reques
     await asyncio.sleep(0.05)
 
 
+async def count_cancelled_prompt(count_tokens, content):
+    request = {"model": "m", "messages": [{"role": "user", "content": content}]}
+    prompt = build_prompt("tenant", request, json.dumps(request).encode())
+    bill = build_bill(count_tokens.path)
+    total = replace(bill.summary.total, status="request_cancelled")
+    bill = replace(
+        bill, work=replace(bill.work, prompt=prompt), summary=replace(bill.summary, total=total)
+    )
+    return (await count_tokens.recounter.start_count(bill)).total.prompt_tokens
+
+
+async def test_cancel_does_not_pay_for_the_text_of_a_template(count_tokens, tmp_path):
+    """K2425. The engine may have another template, without that default system message."""
+    config = {"chat_template": "You are a helpful assistant {{ messages[0].content }} assistant"}
+    (tmp_path / "tokenizer_config.json").write_text(json.dumps(config))
+    (tmp_path / "copy.json").write_bytes((tmp_path / "tokenizer.json").read_bytes())
+    count_tokens.path = str(tmp_path / "copy.json")  # The worker has loaded the first.
+    assert await count_cancelled_prompt(count_tokens, "one two three") == 3
+
+
+@expect_failure("K2422: the images of a cancelled request are free")
+async def test_cancel_pays_for_its_images(count_tokens):
+    image = {"type": "image_url", "image_url": {"url": "data:image/png;base64,iVBORw0KGgo="}}
+    content = [*[image] * 10, {"type": "text", "text": "one two three"}]
+    assert await count_cancelled_prompt(count_tokens, content) > 10
+
+
 @expect_failure("K15: without a tokenizer, a home can raise its counts to the estimate")
 async def test_estimate_allows_no_more_than_the_tokenizer(count_tokens):
     counted = await count_tokens(EVENTS)

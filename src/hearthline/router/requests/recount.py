@@ -57,7 +57,7 @@ class Recount(msgspec.Struct, frozen=True, gc=False):
     limits: TokenCounts
     """The counts with the allowances for the chat template and for an estimate's error."""
     rendered_tokens: int = 0
-    """For a stopped attempt: the tokenizer's count of the prompt that the engine has read."""
+    """For a stopped attempt: the tokenizer's count of the texts that the template renders."""
 
 
 class ClaimedBill(msgspec.Struct, frozen=True):
@@ -156,8 +156,11 @@ class Recounter:
             return None
         prompt_tokens = counts[0] + MEDIA_TOKENS * prompt.features.media_count
         recount = _build_recount(prompt, prompt_tokens, counts[1], counts[1] + output.marker_tokens)
+        if not is_stopped:
+            return recount
         rendered_counts = [each for each in counts[2:] if isinstance(each, int)]
-        return replace(recount, rendered_tokens=rendered_counts[-1]) if is_stopped else recount
+        # The engine may have another template, so the tokens that this one adds are not billed.
+        return replace(recount, rendered_tokens=min(rendered_counts[-1], max(1, counts[0])))
 
     async def _count_bill(self, tokenizer_path: str, bill: ClaimedBill) -> OutcomeSummary:
         is_stopped = not bill.summary.is_completion
