@@ -29,5 +29,7 @@ exits with the receipt pending ([K291](K291.md)). Only `test_completion_is_bille
 **Why it remains:** A write to a socket and a commit cannot be atomic. After a crash between them the survivors see the same journal whether or not the client
 got the text, so they must either bill an answer that was not received or forgo one that was. They forgo it.
 
+A receipt whose write has failed is copied to another router ([K448](K448.md)).
+
 **How often:** With about 15 answers a second and 33 kills of routers, 3 of 2,039 delivered answers had no bill. Each had come from the router that was killed 20 to 50 ms later.
 With drains, pauses and outages of the store instead, all 2,357 had one. An independent model-run test had seen 1 of 1,170 in a run with one kill.

@@ -18,6 +18,6 @@
 
 **Why it remains:** No fix is possible within P1 and P2. A key names one request, and that has one final outcome. The stopped stream's tokens were delivered and billed, so a second run under its key would bill them twice.
 
-**Failed attempts:** None.
+**Failed attempts:** Committing the answer and withholding it let the repeat succeed after a raise, for requests without a stream. It was an exception to P2, could not cover a stopped stream, and was removed ([spend-limits.md](../spend-limits.md#decisions-before-the-commit)).
 
 **Test:** `tests/simulator/test_spend_conservation.py::test_stopped_request_is_no_refusal`, and `test_stopped_stream_runs_again_once_the_limit_is_raised` for the open part

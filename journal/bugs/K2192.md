@@ -16,6 +16,8 @@
 
 **Why it remains:** A bill can stay open for a day, which is 40,000 entries. Archived outcomes give 503 until the recovery ends, so it cannot read them all. A scan in the background would have to keep the deliveries that arrive meanwhile.
 
-**Failed attempts:** None for the rest. On generated entries of 600 requests, the scan of 256 took 0.25 s of CPU time. A day's would take 41 s, read 1.7 GB, and hold the IDs of 26 million requests.
+**Failed attempts:** A prototype moved every stored answer's bill to the archive's closed bills after four minutes, which is within the scan. In a simulation of 500 requests, an answer that was fetched 20 minutes after its stream and a journal's loss was billed 240 tokens instead of 90.
+But each late delivery then wrote its own adjustment, and 14 of the archiver's random histories failed with up to three for one request. Release 0.9.0 promised one, and an export that drops repeats by ID ([K20](K20.md)) would lose the others. It also wrote an object for each unread answer: 81 beside 455 log entries, or 60 a second at a metro's peak if a fifth of the streams are closed. It was not kept.
+A longer scan was measured on generated entries of 600 requests: 256 took 0.25 s of CPU time. A day's would take 41 s and read 1.7 GB.
 
 **Test:** `tests/simulator/test_recovered_bills.py`

@@ -20,7 +20,7 @@
 
 **Cost:** While a journal or a metro is down, a drain can last until `drain_timeout_s` ([K1603](K1603.md)). As in [K130](K130.md), a receipt is lost if every router that has it exits before the journal returns.
 
-**Failed attempts:** None.
+**Failed attempts:** A router now also copies its receipts to another once their write has failed. A kill 3 s into a journal outage then loses no bill, where it lost all of that outage before (`test_receipt_outlasts_a_later_crash_during_a_journal_outage`). A kill just after the reply still does, and copying sooner would only shorten that time.
 
 **Why it remains:** A write to a socket and a commit cannot be atomic. After a crash between them the survivors see the same journal whether or not the client
 got the text, so they must either bill an answer that was not received or forgo one that was. They forgo it.

@@ -132,6 +132,16 @@ def test_delivered_unstored_text_is_erased_without_its_receipt(monkeypatch):
     assert fetch_unstored_text(monkeypatch, is_receipt_lost=True).http_status == 410
 
 
+def test_receipt_outlasts_a_later_crash_during_a_journal_outage(monkeypatch):
+    """K130 and K448."""
+
+    async def kill_router(cluster):
+        await asyncio.sleep(3)
+        await cluster.kill("router", OWNER_ROUTER)
+
+    assert bill_delivery_during_outage(monkeypatch, OWNER_ROUTER, kill_router) == TOKEN_COUNT
+
+
 @expect_failure("K130, K448: only a router's memory has a receipt before its commit")
 def test_delivery_is_billed_if_its_router_dies_during_a_journal_outage(monkeypatch):
     async def kill_router(cluster):

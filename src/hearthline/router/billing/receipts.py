@@ -1,7 +1,7 @@
 """Takes each `Receipt` of this router's clients to the journal of its request's metro.
 
 A receipt is sent after the write to the client, so one that dies with this process bills nothing.
-A draining router gives those that no journal takes to another router of its metro.
+A router gives those that its journal does not take to another router of its metro.
 """
 
 import asyncio
@@ -55,7 +55,10 @@ class ReceiptSender:
         self._runtime = dependencies.runtime
         self._readiness = dependencies.readiness
         self._resolve_query = resolve_query
-        self._writer = DeliveryWriter(dependencies.journal, dependencies.membership, self._runtime)
+        self._writer = DeliveryWriter(
+            dependencies.journal, dependencies.membership, self._runtime, self._start_sharing
+        )
+        self._sharing_task: asyncio.Task[bool] | None = None
         self._membership = dependencies.membership
         self._peers = peers
         self._queries: dict[asyncio.Task[None], Query] = {}
@@ -79,14 +82,8 @@ class ReceiptSender:
     async def share_receipts(self) -> None:
         """Give another router the receipts that do not commit soon. Both then repeat them."""
         await self.wait_for_receipts(_COMMIT_TIMEOUT_S)
-        own_address, pages = self._membership.member.link_address, self._list_pages()
-        addresses = {each.link_address for each in self._membership.members.values()}
-        for address in sorted(addresses - {own_address}) if pages != self._handed_pages else ():
-            with contextlib.suppress(PeerUnavailableError):
-                for page in pages:
-                    await self._peers.call(address, _TAKE_RECEIPTS, page)
-                self._handed_pages = pages
-                return
+        if (pages := self._list_pages()) != self._handed_pages and await self._send_pages(pages):
+            self._handed_pages = pages
 
     def send_receipt(self, info: RequestInfo, receipt: Receipt, key: KeyProof) -> None:
         if self._readiness.is_stopping and not receipt.is_complete:
@@ -103,7 +100,7 @@ class ReceiptSender:
         """Write another metro's receipt. After a 503 both repeat it, because either may exit."""
         try:
             async with asyncio.timeout(_COMMIT_TIMEOUT_S):
-                await self._writer.add_receipt(request_id, receipt).wait()
+                await self._writer.add_receipt(request_id, receipt, is_shared=True).wait()
         except TimeoutError:
             raise RequestError(failures.JOURNAL_UNAVAILABLE) from None
 
@@ -122,6 +119,22 @@ class ReceiptSender:
         starts = range(0, len(queries), PAGE_SIZE)
         return pages + [_Page(queries=queries[start : start + PAGE_SIZE]) for start in starts]
 
+    def _start_sharing(self) -> None:
+        """Copy new receipts to another router, so that they outlast a crash in a journal outage."""
+        is_busy = self._sharing_task and not self._sharing_task.done()
+        if not is_busy and (batch := self._writer.take_unshared_batch()):
+            self._sharing_task = self._runtime.spawn_task(self._send_pages([_Page(*batch)]))
+
+    async def _send_pages(self, pages: list[_Page]) -> bool:
+        """Return whether another router of the metro has taken `pages`."""
+        addresses = {each.link_address for each in self._membership.members.values()}
+        for address in sorted(addresses - {self._membership.member.link_address}):
+            with contextlib.suppress(PeerUnavailableError):
+                for page in pages:
+                    await self._peers.call(address, _TAKE_RECEIPTS, page)
+                return True
+        return False
+
     async def _take_receipts(self, page: _Page) -> None:
         """Decline if this router is leaving too, or needs its space for its own receipts."""
         is_half_full = self._writer.is_half_full or 2 * len(self._queries) >= MAX_PENDING_RECEIPTS
@@ -130,7 +143,9 @@ class ReceiptSender:
         unstored_ids = set(page.unstored_ids)
         for request_id, delivery in page.deliveries.items():
             has_text = request_id in unstored_ids
-            self._writer.add_delivery(request_id, delivery, has_unstored_text=has_text)
+            self._writer.add_delivery(
+                request_id, delivery, has_unstored_text=has_text, is_shared=True
+            )
         for query in page.queries:
             self._start_query(query)
 
