@@ -164,6 +164,19 @@ An old repeat needs up to five reads of the object store, which exceeded the 0.8
 
 A filter in the object store alone would make a restarted router depend on it. One filter for each period would need a read of each.
 
+## A voter catches up
+
+A recovered voter had its archived claims, but not those of its last ten minutes. Its vote did not count, so no key ran twice at once. But voters that lost their journals in turn left the request's own metro with the only copy ([K640](bugs/K640.md)).
+
+| Option | Result |
+|---|---|
+| Refuse all votes until the catch-up has ended | Rejected on paper. Such a vote already counts only if every metro agrees, and a metro that is declared lost cannot be waited for |
+| Copy the other voters' tables | Rejected on paper. A table has only digests, from which the voters cannot be computed, so a voter would copy every metro's claims |
+| Every metro always sends its winners to their voters again | Rejected on paper: 450 further reads a second in each journal at the peak |
+| The voter follows the other metros' logs, from its own checkpoint and for two hours | Chosen. It replaces the job that sent copies in a fleet of two, where a metro that lost its journal did not get them again either |
+
+The reader keeps the position, with its journal's cluster ID, so a further recovery starts again by itself. A metro returns only its own winners, and only to their voters.
+
 ## The rules as built
 
 The hash of the tenant and the key selects three of the table's metros as its **voters**, whatever their weights. The metro that runs a request commits the key's

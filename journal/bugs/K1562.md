@@ -1,17 +1,19 @@
 # K1562: Late refusals and late starts in published runs
 
-**Status:** open, and not reproduced
+**Status:** fixed
 
 **Rank:** 3
 
-**Issue:** In one run of `assistants`, 12 refusals with 503 came later than P4 allows
-
 **Found by:** a model-run review of the records of 0.9.0
 
-**Cause:** The 503s are not traced. The 19 late starts of the run `spike` match [K1900](K1900.md), and came from starved agents ([K1060](K1060.md)).
+**Symptom:** In one run of `assistants`, which shared its disk with another, 12 refusals with 503 came later than P4's 1.8 s.
 
-**Fix:** Those two. The spike's later runs on 32 cores had [no late start](../overload.md#results).
+**Cause:** A keyed call with a long deadline waits up to 1.5 s for its commit. It then waited without a limit for the lookup of its key, in the same stalled journal.
+The run's records are gone, so this is inferred: its long prompts have such deadlines, and 12 simulations of that scenario with random stalls of the journal gave 12 such refusals, of up to 2.1 s. Six real runs on an idle disk gave none.
+The 19 late starts of the run `spike` match [K1900](K1900.md), and came from starved agents ([K1060](K1060.md)).
 
-**Test:** None for the 503s, which have shown only under a whole metro's load.
+**Fix:** That refusal uses the lookup only if it has ended. The eight of those simulations that paused no router then had a slowest 503 of 1.69 s, against 1.98 s.
 
-**Failed attempts:** Six runs of `assistants.toml` at 1.2 times the peak on an idle VM, three of 0.9.0 and three of af15c574, had no violation in 344,000 requests. The run that showed them had shared its disk with another run.
+**Test:** `tests/simulator/test_refusal_times.py::test_keyed_calls_with_long_deadlines_are_refused_in_time_while_the_journal_stalls`
+
+**Cost:** A repeat whose lookup is that slow gets 503 instead of its request, and must be sent again.

@@ -6,10 +6,11 @@ import pytest
 from msgspec.structs import replace
 
 from hearthline.testbed.plan import LinkState
+from hearthline.testbed.scenario import Metro
 from tests.support.expected_failures import expect_failure, expect_failure_if
 from tests.support.simulation.bills import ENTRY_ROUTER, OWNER_ROUTER, create_fleet, submit
-from tests.support.simulation.forwarding import submit_to_busy_metros
-from tests.support.simulator import METRO, create_cluster, submit_request
+from tests.support.simulation.forwarding import submit_once, submit_to_busy_metros
+from tests.support.simulator import METRO, create_cluster, create_request, submit_request
 
 ROUTER_ID = f"{METRO}-router-0"
 
@@ -98,6 +99,31 @@ def test_refusal_without_a_journal_takes_at_most_800_ms():
 
     (call,) = cluster.scheduler.run(submit_without_journal()).calls
     assert call.ended_at - call.started_at <= 0.8
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_keyed_calls_with_long_deadlines_are_refused_in_time_while_the_journal_stalls(seed):
+    """K1562."""
+    cluster = create_cluster(metros=(Metro(METRO, nodes=12, routers=1),), seed=seed)
+
+    async def submit_after_delay(index):
+        await asyncio.sleep(0.04 * index)
+        request = replace(create_request(index), deadline_ms=3000)
+        return (await submit_once(cluster, request, ROUTER_ID, idempotency_key=str(index))).calls[0]
+
+    async def submit_during_stall():
+        await cluster.wait_until_ready()
+        cluster.journals[METRO].commit_delay_s = 0.4  # This lengthens the store's timeout.
+        await asyncio.sleep(4)
+        calls = asyncio.gather(*map(submit_after_delay, range(20)))
+        cluster.journals[METRO].commit_delay_s = 5.0
+        return await calls
+
+    calls = [
+        call for call in cluster.scheduler.run(submit_during_stall()) if call.http_status == 503
+    ]
+    assert len(calls) >= 10
+    assert max(call.ended_at - call.started_at for call in calls) <= 1.8
 
 
 @pytest.mark.parametrize(("pause_s", "expected_code"), [(0.3, None), (1.7, "router_stalled")])

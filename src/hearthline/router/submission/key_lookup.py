@@ -41,6 +41,7 @@ _ROUTER_FAILURES = (
     failures.NOT_READY,
     failures.DRAINING,
     failures.JOURNAL_SLOW,
+    failures.CREATION_UNCONFIRMED,
 )
 """Refusals that send the client to another router, and so are due as soon as a busy reply."""
 
