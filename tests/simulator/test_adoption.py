@@ -199,6 +199,24 @@ def test_reset_of_every_link_of_a_home_only_pauses_its_stream(router_count, is_r
     assert len(cluster.collect_history(0, [], []).engine_runs) == 1
 
 
+def test_pause_of_the_only_router_only_pauses_its_stream():
+    """K2461."""
+    cluster = create_uniform_metro(2, 1)
+    (router_id,) = cluster.routers
+
+    async def pause_router():
+        await cluster.wait_until_ready()
+        stream = asyncio.ensure_future(submit_request(cluster, router_id, 900))
+        await asyncio.sleep(1)
+        await cluster.pause("router", router_id)
+        await asyncio.sleep(7)
+        await cluster.resume("router", router_id)
+        return await stream
+
+    assert cluster.scheduler.run(pause_router()).calls[0].result == "completed"
+    assert len(cluster.collect_history(0, [], []).engine_runs) == 1
+
+
 @pytest.mark.parametrize("pause_delay_s", [3.0, 4.0, 4.8])
 def test_journal_pause_does_not_move_a_request_from_a_reachable_home(pause_delay_s):
     cluster = create_uniform_metro(2, 3)

@@ -231,7 +231,8 @@ class CostModel:
         limit_s = parameters.RESERVED_BACKLOG_S if is_reserved else self.target_at - now
         if state.used_slots + kept_slots >= state.allowed_slots:
             return -1 if self._occupancy > _FULL_OCCUPANCY else 0
-        return 1 if 2 * engine_s < limit_s else -1
+        is_idle = not (state.used_slots or state.backlog_ms)
+        return 1 if (1 if is_idle else 2) * engine_s < limit_s else -1
 
     def choose_gpus(
         self, excluded: Container[Gpu], round_number: int, now: float, rng: random.Random

@@ -14,7 +14,7 @@ from hearthline.journal.records import Outcome, RequestInfo, Work
 from hearthline.journal.requests import OwnershipLostError, VersionedRecord
 from hearthline.protocol.errors import Failure, RequestError
 from hearthline.protocol.link import CONNECTION_LOST
-from hearthline.protocol.messages import Confirm
+from hearthline.protocol.messages import LINK_TIMEOUT_S, Confirm
 from hearthline.router import failures
 from hearthline.router.admission.permits import AdmissionPermit
 from hearthline.router.fleet.node_link import NodeLink
@@ -216,7 +216,10 @@ class OwnedRequest:
     async def _transfer_request(self) -> None:
         attempt, loss = self._attempts.current, self.state.early_result
         is_lost = isinstance(loss, events.AttemptLost) and loss.message.startswith(CONNECTION_LOST)
-        may_redial = bool(attempt and (is_lost or attempt.node.was_silent))
+        now = self._dependencies.runtime.get_time()
+        # A home also closes the link of a router that was paused.
+        was_paused = self._dependencies.fleet.loop_lag.has_stalled_since(now - LINK_TIMEOUT_S, now)
+        may_redial = bool(attempt and (is_lost or was_paused or attempt.node.was_silent))
         try:
             is_taken = await self._dependencies.transfer_request(
                 self.info.request_id, self.state.revision, may_redial
