@@ -1167,7 +1167,7 @@ components:
             description: |
               A medium must be a `data:` URL, because no URL is fetched. An image is a PNG, JPEG,
               GIF, BMP or WebP, and the images of one request have at most 67,108,864 pixels.
-              Its `detail` reaches the engine, which may ignore it.
+              llama-server reads no WebP. An image's `detail` reaches the engine, which may ignore it.
             required: [type]
             additionalProperties: true
             properties:

@@ -24,3 +24,5 @@
 
 - *Wrong watts without a reported limit,* which includes the host's share. Take two homes with the same configuration, panel and readings, which draw different power. The agent gets the same inputs in both, so it runs the same work. It could keep the second within its budget only by running nothing in the first.
 - *A freeze.* A hypervisor can pause a machine between any two instructions, with no notice, and the panel can lower the budget meanwhile. At the thaw, the GPU continues the kernels that are already queued before any process runs. So the delay can shrink but not reach 0, unless no work is ever queued.
+
+**Failed attempts:** For the freeze, a prototype checked the lease every 5 ms instead of 250 ms, and read no gauge first. All processes of a home were stopped, the budget was cut, and they were continued. The engine then ran for 6, 6 and 31 ms, against 61 to 66 ms. That shortens the overrun without ending it, at 50 times the wakeups, so it was not kept.

@@ -460,15 +460,47 @@ async def test_logprobs_have_the_tokens_of_a_call(open_engine):
     assert len(recorder.entries) == recorder.usage["completion_tokens"] - 1  # The end token.
 
 
+def build_image_part(image_format="PNG"):
+    Image.new("RGB", (8, 8)).save(output := io.BytesIO(), image_format)
+    url = f"data:image/png;base64,{base64.b64encode(output.getvalue()).decode()}"
+    return {"type": "image_url", "image_url": {"url": url}}
+
+
+@pytest.mark.parametrize(
+    ("kind", "model"), [("llama-server", "markers"), ("vllm", "smollm"), ("ollama", "smollm")]
+)
+async def test_model_reads_the_text_after_a_nul_character(open_engine):
+    """K2424. This llama-server has a projector."""
+    token_counts = []
+    async with open_engine() as engine:
+        for character in "\0~":
+            messages = [{"role": "user", "content": f"1{character}" + " and so on" * 10}]
+            recorder = await run_call(engine, {"messages": messages, "max_tokens": 1})
+            token_counts.append(recorder.usage["prompt_tokens"])
+    assert token_counts[0] == token_counts[1]
+
+
+@pytest.mark.parametrize(("kind", "model"), [("llama-server", "markers")])
+@pytest.mark.parametrize("has_schema", [False, True])
+@pytest.mark.parametrize(
+    ("text", "image_format", "expected_message"),
+    [("a\0b", "PNG", "`messages[0]` has a NUL"), ("Hi", "WEBP", "reads no WebP")],
+    ids=["K2424", "K2423"],
+)
+async def test_input_that_a_projector_cannot_read_is_refused(
+    open_engine, has_schema, text, image_format, expected_message
+):
+    parts = [{"type": "text", "text": text}, build_image_part(image_format)]
+    request = {"messages": [{"role": "user", "content": parts}], "reasoning_effort": "none"}
+    request |= {"response_format": CITY_FORMAT} if has_schema else {}
+    async with open_engine(thinking_mode="opened") as engine:
+        reason, message = (await run_call(engine, request)).failure
+    assert reason is StopReason.INVALID_REQUEST and expected_message in message
+
+
 @pytest.mark.parametrize(("kind", "model"), [("llama-server", "markers")])
 async def test_image_reaches_the_model_beside_a_schema(open_engine):
-    output = io.BytesIO()
-    Image.new("RGB", (8, 8)).save(output, "PNG")
-    url = f"data:image/png;base64,{base64.b64encode(output.getvalue()).decode()}"
-    parts = [
-        {"type": "text", "text": "Hi"},
-        *[{"type": "image_url", "image_url": {"url": url}}] * 2,
-    ]
+    parts = [{"type": "text", "text": "Hi"}, *[build_image_part()] * 2]
     request = {
         "messages": [{"role": "user", "content": parts}],
         "reasoning_effort": "none",

@@ -75,6 +75,7 @@ EXITS = [
     ),
     ("external", "owner", "abandoned", f"delete_pid stop_agent stop_watchdog {CUT}", "running"),
     ("external", "owner", "hidden", f"stop_agent stop_watchdog {CUT}", "running"),
+    ("external", "owner", "hidden", f"write_stale_pid {CUT} stop_both {CUT}", "running"),  # K2442
     ("external", "owner", "none", "kill_agent kill_watchdog", "running"),
     ("external", "owner", "none", "stop_agent stop_watchdog", "running"),
     ("external", "owner", "prefill", f"stop_both wait_for_guard {CUT}", "running"),
@@ -217,6 +218,11 @@ class Home:
 
     def delete_pid(self):
         (self.directory / "engine.pid").unlink()
+
+    def write_stale_pid(self):
+        (process := subprocess.Popen(["true"])).wait()
+        (self.directory / "engine.pid").write_text(f"{process.pid}\n")
+        wait_until(lambda: self.record.process_error)
 
     def remove_engine(self):
         """Replace it in the file by one that does not run."""

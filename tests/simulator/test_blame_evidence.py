@@ -6,6 +6,8 @@ import math
 import pytest
 from msgspec.structs import replace
 
+from hearthline.node.engines.llama.server import LlamaServerAdapter
+from hearthline.protocol.capabilities import Capability
 from hearthline.protocol.messages import StopReason
 from hearthline.router.requests.state import REFUSAL_CONFIRMATION_TIMEOUT_S
 from hearthline.testbed.scenario import Metro
@@ -248,8 +250,16 @@ def test_valid_request_completes_although_its_first_homes_refuse(monkeypatch, ha
     assert (call.error_code, call.result) == (None, "completed")
 
 
-def test_refusal_of_a_text_only_engine_is_checked_on_another_kind(monkeypatch):
+@pytest.mark.parametrize("has_media", [False, True])
+def test_refusal_of_a_text_only_engine_is_checked_on_another_kind(monkeypatch, has_media):
+    """With media, so is that of llama-server (K2423)."""
     cluster = create_cluster()
+    capabilities = LlamaServerAdapter.default_capabilities if has_media else frozenset()
+    if has_media:
+        monkeypatch.setattr(
+            "hearthline.protocol.capabilities.list_required_capabilities",
+            lambda *arguments: [(Capability.IMAGE, "messages[0].content")],
+        )
     capable_id = min(
         cluster.homes, key=lambda k: cluster.homes[k].engines[0].config.prefill_tokens_per_s
     )
@@ -265,7 +275,7 @@ def test_refusal_of_a_text_only_engine_is_checked_on_another_kind(monkeypatch):
         fleet = cluster.routers[ROUTER_ID].router.fleet
         for node in (node for node in fleet.nodes.values() if node.node_id != capable_id):
             for gpu in node.gpus:
-                gpu.kind = gpu.kind._replace(capabilities=frozenset())
+                gpu.kind = gpu.kind._replace(capabilities=capabilities)
             fleet.update_node(node)
         return [await submit_request(cluster, ROUTER_ID) for _ in range(3)]
 

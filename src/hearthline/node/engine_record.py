@@ -120,6 +120,8 @@ class EngineRecord(ctypes.Structure):
     reserved_watts: float
     """Guard: the part of the budget that a watchdog without this engine must leave to it."""
     reserved_until: float
+    has_process: int
+    """Watchdog: whether it controls a live process, as it can despite `process_error`."""
 
     _fields_ = (
         ("boot_id", ctypes.c_char * 40),
@@ -165,6 +167,7 @@ class EngineRecord(ctypes.Structure):
         ("limit_watts", ctypes.c_double),
         ("reserved_watts", ctypes.c_double),
         ("reserved_until", ctypes.c_double),
+        ("has_process", ctypes.c_int64),
     )
 
     def get_unverified_count(self) -> int:
@@ -183,7 +186,7 @@ class EngineRecord(ctypes.Structure):
         return bool(self.is_loading or (has_work and self.is_running()))
 
     def is_running(self) -> bool:
-        return not self.process_error and self.phase != Phase.SUSPENDED
+        return bool(self.has_process or not self.process_error) and self.phase != Phase.SUSPENDED
 
     def may_have_work(self, now: float) -> bool:
         return bool(self.charged_count or self.get_unverified_count() or self.has_hidden_work(now))

@@ -46,6 +46,15 @@ def read_image_size(url: str) -> tuple[int, ...]:
         return 0, 0
 
 
+def is_webp(url: str) -> bool:
+    """Return whether the first bytes of a data URL are a WebP's, whatever its media type says."""
+    return _has_webp_signature(_decode_url(url[: url.find(",") + 64]))
+
+
+def _has_webp_signature(image: bytes) -> bool:
+    return image.startswith(b"RIFF") and image.startswith(b"WEBP", 8)
+
+
 def _decode_url(url: str) -> bytes:
     """Decode a base64 data URL.
 
@@ -64,7 +73,7 @@ def _read_size(image: bytes) -> tuple[int, ...]:
     if image.startswith(b"BM"):
         is_core_header = image[14:15] == bytes([_BMP_CORE_HEADER_BYTES])
         return struct.unpack_from("<HH" if is_core_header else "<ii", image, 18)
-    if image.startswith(b"RIFF") and image.startswith(b"WEBP", 8):
+    if _has_webp_signature(image):
         return _read_webp_size(image)
     if image.startswith(b"\xff\xd8"):
         for marker, offset in _iterate_jpeg_segments(image):

@@ -280,7 +280,7 @@ class Enforcer:
         if state.limit_watts != record.limit_watts:
             state.limit_watts = record.limit_watts
             state.config = apply_power_limit(self._config.engines[state.index], state.limit_watts)
-        state.has_process = process_id is not None
+        record.has_process = state.has_process = process_id is not None
         is_running = state.has_process and record.phase != Phase.SUSPENDED
         if is_running:
             state.read_counts(now)

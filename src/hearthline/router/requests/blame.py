@@ -178,7 +178,7 @@ class Blame:
             groups.append(
                 [lost.node_id or "" for lost in attempts if lost.cause in _AVOIDED_CAUSES]
             )
-        groups.append(self._list_text_only_nodes(demand.model, record))
+        groups.append(self._list_similar_nodes(demand, record))
         groups += self._list_unproven_nodes(demand.model, record)
         node_ids = self._list_sole_faulty_node(demand, record)
         for group in filter(None, groups):
@@ -249,17 +249,23 @@ class Blame:
             self.start_control(gpu)
         return False
 
-    def _list_text_only_nodes(self, model: str, record: Record) -> list[str]:
-        """Return the nodes whose engines serve only text, if one of them has refused the request.
+    def _list_similar_nodes(self, demand: Demand, record: Record) -> list[str]:
+        """Return the nodes whose engines would repeat a refusal that another kind might not give.
 
-        Ollama refuses control tokens that other engines encode, so a second one proves nothing.
+        Ollama, which serves only text, refuses control tokens that other engines encode.
+        llama-server refuses some media that vLLM reads. Only their capabilities tell them apart.
         """
-        attempts, pool = record.abandoned_attempts, self._fleet.get_pool(model)
+        attempts, pool = record.abandoned_attempts, self._fleet.get_pool(demand.model)
         refusing_ids = {one.node_id for one in attempts if one.cause == LossCause.INVALID_REQUEST}
         gpus = list(pool.iterate_gpus()) if pool and refusing_ids else []
+        kinds = {gpu.kind.capabilities for gpu in gpus if gpu.node.node_id in refusing_ids}
         node_ids = dict.fromkeys(gpu.node.node_id for gpu in gpus)
         for gpu in gpus:
-            if gpu.kind.may_serve((Capability.STRUCTURED_OUTPUT,)):
+            if (
+                gpu.kind.capabilities not in kinds
+                if demand.prompt.features.media_count
+                else gpu.kind.may_serve((Capability.STRUCTURED_OUTPUT,))
+            ):
                 node_ids.pop(gpu.node.node_id, None)
         return [] if refusing_ids.isdisjoint(node_ids) else list(node_ids)
 

@@ -35,6 +35,8 @@ from hearthline.node.engines.structured.plan import AnswerPlan
 from hearthline.node.engines.structured.syntaxes import BARE_JSON, SILENT_MARKERS
 from hearthline.node.interfaces import JsonObject
 from hearthline.protocol.capabilities import Capability
+from hearthline.protocol.control_tokens import replace_texts
+from hearthline.protocol.image_sizes import is_webp
 from hearthline.protocol.messages import MAX_COUNT
 
 _SAMPLERS = ("penalties", "dry", "temperature", "min_p", "top_k", "typ_p", "top_p", "xtc")
@@ -95,6 +97,7 @@ class LlamaServerAdapter(TemplateAdapter):
         super().__init__(config)
         self._slots = SlotTable(self.configured_limits.slots)
         self._default_switches: JsonObject = {}
+        self._has_projector = False
 
     def build_command(self, cache: CacheSettings = DEFAULT_CACHE) -> EngineCommand:
         config, (slots, context_tokens) = self._config, self.configured_limits
@@ -144,6 +147,7 @@ class LlamaServerAdapter(TemplateAdapter):
             _MODALITIES[name] for name in _MODALITIES if not properties.modalities.get(name)
         }
         self.capabilities = self.default_capabilities - missing
+        self._has_projector = any(properties.modalities.values())
         slots, context_tokens = properties.total_slots, properties.default_generation_settings.n_ctx
         if slots != self._slots.slot_count:
             self._slots = SlotTable(slots)
@@ -161,7 +165,33 @@ class LlamaServerAdapter(TemplateAdapter):
         messages, tools = request["messages"], request.get("tools")
         printed = replace_numbers(request, lambda t: t if self._print_number(t) == t else "null")
         has_changed_number = (printed["messages"], printed.get("tools")) != (messages, tools)
-        return has_changed_number or super()._needs_exact_prompt(request)
+        is_changed = has_changed_number or self._find_truncated_field(request)
+        return bool(is_changed) or super()._needs_exact_prompt(request)
+
+    def _find_truncated_field(self, request: JsonObject) -> str | None:
+        """Return the first field with a NUL, at which a projector's tokenizer ends the prompt.
+
+        It reads every chat, and a raw prompt only if that has media.
+        """
+        fields = []
+
+        def check_text(text: str, field: str, is_answer: bool) -> str:
+            if "\0" in text:
+                fields.append(field)
+            return text
+
+        if self._has_projector:
+            replace_texts(request, check_text)
+        return next(iter(fields), None)
+
+    def _check_projector_input(self, request: JsonObject) -> None:
+        if field := self._find_truncated_field(request):
+            raise create_refusal(
+                f"`{field}` has a NUL character, which llama-server cannot read in this request"
+            )
+        for part in list_media_parts(request):
+            if part["type"] == "image_url" and is_webp(part["image_url"]["url"]):
+                raise create_refusal("llama-server reads no WebP; send a PNG, JPEG, GIF or BMP")
 
     def _print_number(self, text: str) -> str:
         return f"{float(text):g}"
@@ -203,12 +233,14 @@ class LlamaServerAdapter(TemplateAdapter):
             tokens = (await self._query_engine("/tokenize", Tokens, body)).tokens
             return RawPrompt(self._remove_escapes(tokens), text)
         if media := list(map(_get_base64_data, list_media_parts(request))):
+            self._check_projector_input(request)
             return RawPrompt({"prompt_string": text, "multimodal_data": media}, text)
         return RawPrompt(text, text)
 
     def _build_chat_call(
         self, request: JsonObject, needs_usage: bool
     ) -> tuple[JsonObject, StreamDecoder]:
+        self._check_projector_input(request)
         return self._build_call(request, self._build_template_body(request), needs_usage)
 
     def _build_raw_call(
