@@ -24,4 +24,6 @@ Still open for other servers, where no fix is possible: a buffered call and a ha
 
 **Cost:** None.
 
-**Failed attempts:** None.
+**Failed attempts:** A prototype allowed 60 s instead of 300 s, and passed the expected failure. On real processes, a server that buffers a call for 90 s then completed nothing in 170 s: two attempts were cut, and its GPU was marked as failing. Without the change, the call completed after 90 s.
+
+For the call without a stream, a prototype server sent `102 Processing` while it waited. Python's `urllib` took that for the final status and raised an error. The OpenAI SDK ignored it, but its timeout of 2 s no longer fired, so the workaround would be lost too.
