@@ -20,8 +20,7 @@ The merge ignores order and repetition, so routers append receipts in batches wi
 
 The first timers were set to the bill's timeout. About one outcome in forty is read a moment before its delivery, and each left a timer for a day. A new bill's first timer is now 30 s.
 
-An unpaid completion's bill stays in the journal for a day, and a later fetch is free. Keeping closed bills in the archive would make that exact, but costs a lookup for each fetch
-of an archived outcome. It was not built. At 300 requests/s, each percent of unpaid completions keeps 260,000 keys.
+An unpaid completion's bill stays in the journal for a day. If its text lasts longer, the archive then keeps it as a closed bill. At 300 requests/s, each percent of unpaid completions keeps 260,000 keys.
 
 ## The log comes before the text
 
@@ -135,7 +134,7 @@ Deletes, exports and fetches of archived outcomes get 503. The alert `ArchiveBeh
 If only the first router cannot reach the store, the others archive every 20 s.
 
 A new or recovered journal first writes a **fence** into the log, after which no earlier journal of the metro can archive anything. Until then, older requests get 503.
-It catches up with up to 150 entries. If it lacks more, it closes its open bills without a record, so later fetches of those requests are free.
+It catches up with up to 150 entries. It then rebuilds the open bills from the last 256, and later fetches of older requests are [free](bugs/K2192.md).
 An archived outcome always wins over what a backup holds.
 
 A request's bill stays in the journal until everything is billed, and at most for `retention_s`, or an hour for a failure or with `store: false`. It takes about 0.5 KB.
