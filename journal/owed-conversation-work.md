@@ -53,7 +53,7 @@ If none does, the existing timeout of 30 s without a reader cancels it, unbilled
 It costs the first try's GPU time. A client that has got 503 with the ID must fetch it within those 30 s, or send the turn again. A call whose router was paused for longer gets a retryable 503.
 
 A turn is still appended twice if the router fails, or the reply is lost, after the outcome's commit ([K1741](bugs/K1741.md)). In the sweep that is an exit at five points of a turn, and with claims it was one.
-They span the tens of milliseconds of the append. A turn that has moved is exempt from the timeout, and so from this rule.
+They span the tens of milliseconds of the append.
 
 ## Long chains
 

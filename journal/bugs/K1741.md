@@ -4,7 +4,7 @@
 
 **Rank:** 2
 
-**Issue:** If a turn or an addition without a key has completed, or the turn has moved, and then its router fails or its reply is lost, the SDK's retry appends it again
+**Issue:** If a turn or an addition without a key has completed, and then its router fails or its reply is lost, the SDK's retry appends it again
 
 **Workaround:** Send an `Idempotency-Key`, as the project's client does
 

@@ -109,6 +109,33 @@ def test_retry_adds_one_turn_after_another_call_has_added_an_item():
     client.run(run_steps)
 
 
+@pytest.mark.parametrize("has_client", [False, True])
+def test_moved_turn_completes_only_for_a_client(has_client):
+    """The first attempt loses its power while the metro's routers are down."""
+    client = Client()
+
+    async def run_steps():
+        turn = start_turn(client, ENTRY_ROUTER)
+        await asyncio.sleep(1)
+        for router_id in METRO_ROUTERS:
+            client.cluster.routers[router_id].kill()
+        for home in client.cluster.homes.values():
+            home.panel.set_budget(0)
+        response_id = (await turn).body["error"]["request_id"]
+        await asyncio.sleep(5)
+        for home in client.cluster.homes.values():
+            home.panel.set_budget(10_000)
+        for router_id in METRO_ROUTERS:
+            client.fleet.restart_router(router_id)
+        await asyncio.sleep(20 if has_client else 60)
+        path = f"responses/{response_id}?wait=30"
+        response = await client.fleet.call_until_success(ENTRY_ROUTER, "GET", path)
+        assert (response["status"] != "cancelled") == has_client
+        assert await client.list_texts() == (TURN if has_client else [])
+
+    client.run(run_steps)
+
+
 def test_turn_completes_for_a_client_that_waits_while_its_owner_dies():
     client = Client()
 

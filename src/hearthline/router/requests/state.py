@@ -527,8 +527,8 @@ def _keep_result(
 
 
 def _complete_request(state: RequestState, completion: events.Completed, now: float) -> Effects:
-    may_wait = state.record.reservation or state.needs_recipient
-    if may_wait and state.needs_reader and state.record.attempt == 1:
+    may_hold_limit = state.record.reservation and state.record.attempt == 1
+    if state.needs_reader and (may_hold_limit or state.needs_recipient):
         state.phase, state.early_result = Phase.AWAITING_READER, completion
         return [events.CheckReader()]
     state.phase = Phase.FINALIZING
@@ -683,7 +683,7 @@ def _check_timeouts(state: RequestState, tick: events.Tick, now: float) -> Effec
     is_overdue = state.policy.is_flex and not record.node_id and time_left_s < REQUEST_TIMEOUT_S
     if is_overdue and not has_run(record):
         return _finalize_request(state, failures.NO_CAPACITY)
-    if record.attempt > 1:
+    if record.attempt > 1 and state.phase is not Phase.AWAITING_READER:
         return ()
     if state.needs_reader and is_unread:
         # A client that still waits at the previous owner needs an error that it can retry.
