@@ -224,7 +224,7 @@ class RunRemoteBatch(RunBatch):
     """The entry stores and feeds the batch. The concurrent call repeats its creation."""
 
     call_pattern = r"objects write batches/.*queue|router (batches|submit|query)"
-    stride_factor = 4
+    stride_factor = 2
 
     async def prepare(self):
         await FileOperation.prepare(self)
@@ -239,7 +239,7 @@ class RunRemoteBatch(RunBatch):
 class CancelBatch(RunBatch):
     """One line has finished, and two are running."""
 
-    stride_factor = 4
+    stride_factor = 2
     max_calls_per_label = 8
 
     async def prepare(self):
@@ -269,7 +269,7 @@ class DownloadFile(FileOperation):
     call_pattern = r"objects get batches|router batches"
     has_concurrent_call = True
     max_calls_per_label = 6
-    stride_factor = 4
+    stride_factor = 2
     content = SECRET.encode() + bytes(2 * PART_BYTES)
 
     async def prepare(self):
@@ -294,7 +294,7 @@ class DownloadFile(FileOperation):
 
 class ExpireFile(DeleteFile):
     settle_s = 12.0
-    stride_factor = 4
+    stride_factor = 2
 
     async def prepare(self):
         await FileOperation.prepare(self)

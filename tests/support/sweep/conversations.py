@@ -165,7 +165,7 @@ class RepeatKeyedTurn(CreateTurn):
 
     key = "key"
     last_write, calls_before_reply = None, ()
-    stride_factor = 4
+    stride_factor = 2
 
     async def run_concurrently(self):
         body = build_turn(self.conversation_id, SECRET)
@@ -184,7 +184,7 @@ class CancelTurn(CreateTurn):
 
     call_pattern = f"{ConversationOperation.call_pattern}|journal write .*outcome"
     last_write, calls_before_reply = None, ()
-    stride_factor = 4
+    stride_factor = 2
 
     async def prepare(self):
         await super().prepare()
@@ -200,7 +200,7 @@ class CancelTurn(CreateTurn):
 class ReadCompletedTurn(ConversationOperation):
     """A read that precedes the job has the turn, or is an error. Another deletes everything."""
 
-    stride_factor = 4
+    stride_factor = 2
 
     async def prepare(self):
         await super().prepare()
@@ -282,7 +282,7 @@ class AddKeyedItem(AddItem):
 
 
 class RepeatKeyedAddition(AddKeyedItem):
-    stride_factor = 4
+    stride_factor = 2
 
     async def run_concurrently(self):
         arguments = ENTRY_ROUTER, "POST", f"{self.path}/items", build_items(SECRET)
@@ -359,7 +359,7 @@ class DeleteConversation(DeleteResponse):
 class DeleteRunningTurns(DeleteConversation):
     """The conversation has a finished turn and a running one. Another call deletes it too."""
 
-    stride_factor = 4
+    stride_factor = 2
 
     async def prepare(self):
         await super().prepare()
@@ -377,7 +377,7 @@ class WithOverflow:
     """No turn fits the conversation's document."""
 
     last_write, calls_before_reply = None, ()
-    stride_factor = 4
+    stride_factor = 2
     max_calls_per_label = 6
 
     async def prepare(self):
@@ -403,7 +403,7 @@ class ContinueChain(Operation):
     call_pattern = r"journal write .*(conversation|record)|router (submit|query (READ|WRITE))"
     has_concurrent_call = True
     late_delay_s = 20.0
-    stride_factor = 4
+    stride_factor = 2
     is_deleted = False
 
     async def create_turn(self, call, text, parent_id):

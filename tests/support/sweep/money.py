@@ -155,7 +155,7 @@ class BillBackgroundAnswer(BillAnswer):
     """The concurrent call fetches the answer too."""
 
     has_concurrent_call = True
-    stride_factor = 4
+    stride_factor = 2
     body = BODY | {"background": True}
 
     async def run(self):
@@ -172,7 +172,7 @@ class BillBackgroundAnswer(BillAnswer):
 class BillResumedStream(BillAnswer):
     """The client closes its stream, and later streams the whole answer again."""
 
-    stride_factor = 4
+    stride_factor = 2
 
     async def run(self):
         await close_stream(self.fleet, ENTRY_ROUTER, BODY, "key")
@@ -208,7 +208,7 @@ class PayAvailability(Operation):
     call_pattern = r"objects (write|delete) ledger"
     settle_s = WRITE_INTERVAL_S + 5
     max_calls_per_label = 8
-    stride_factor = 4
+    stride_factor = 2
 
     def start_services(self, router):
         ledger = LedgerService(router)
