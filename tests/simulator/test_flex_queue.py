@@ -23,7 +23,7 @@ from tests.support.background_requests import (
     submit_background,
 )
 from tests.support.expected_failures import check_setup
-from tests.support.simulator import METRO, create_cluster, make_call
+from tests.support.simulator import METRO, create_cluster, create_request, make_call
 
 ROUTER_ID = f"{METRO}-router-0"
 
@@ -232,8 +232,8 @@ def select_class_beside_flex_work(prompt_tokens, seed):
         for name in "medium", "slow", "slower":
             await cluster.set_budget(node_ids[name], 10_000)
         await asyncio.sleep(10)
-        await submit_background(cluster, ROUTER_ID, 1, prompt_tokens, label="chat")
-        await asyncio.sleep(3)
+        chat = replace(create_request(0, 0, 1, prompt_tokens), label="chat")
+        await cluster.create_client().replay([chat], cluster.runtime.get_wall_time())
 
     cluster.scheduler.run(submit_requests())
     (run,) = [each for each in list_runs(cluster) if each.label == "chat"]
