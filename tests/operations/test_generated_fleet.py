@@ -31,7 +31,12 @@ from hearthline.deployment.published_lists import record_copy_location
 from hearthline.node.config import NodeConfig
 from hearthline.node.enrolment import EnrolmentError, Renewal
 from hearthline.protocol.link import Identity, Role
-from hearthline.protocol.pki.authority import Authority, generate_key, write_credentials
+from hearthline.protocol.pki.authority import (
+    Authority,
+    generate_key,
+    read_certificate,
+    write_credentials,
+)
 from hearthline.protocol.pki.credentials import create_client_context
 from hearthline.protocol.tls_network import TlsNetwork
 from hearthline.registry.changes import CreateTenant
@@ -237,6 +242,25 @@ def test_entry_forwards_and_prometheus_can_verify_every_router(fleet):
                 assert expected in response.read()
     with pytest.raises((OSError, HTTPException)):
         urllib.request.urlopen(f"http://{targets[0]}/metrics")
+
+
+def test_routers_export_the_expiry_of_their_replicas_certificates(fleet):
+    """K2440."""
+    directory = fleet.directory / "generated/prometheus"
+    (job,) = json.loads((directory / "prometheus.yml").read_text())["scrape_configs"]
+    context = ssl.create_default_context(cafile=directory / job["tls_config"]["ca_file"])
+    token = (directory / job["authorization"]["credentials_file"]).read_text().strip()
+    url = f"https://{job['static_configs'][0]['targets'][0]}/metrics"
+    request = urllib.request.Request(url, headers={"Authorization": f"Bearer {token}"})
+    pattern = r'hearthline_credential_expiry_timestamp_seconds\{credential="replica-(\w+)"\} (.+)'
+
+    def fetch_expiry_times():
+        with urllib.request.urlopen(request, context=context) as response:
+            return {n: float(value) for n, value in re.findall(pattern, response.read().decode())}
+
+    paths = {n: fleet.get_bundle_directory(f"denver/{n}") / "journal-credentials" for n in REPLICAS}
+    expected = {n: read_certificate(p).not_valid_after_utc.timestamp() for n, p in paths.items()}
+    wait_until(lambda: fetch_expiry_times() == expected)
 
 
 def test_streams_outlast_a_routers_crash(fleet):

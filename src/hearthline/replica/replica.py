@@ -7,6 +7,7 @@ import math
 from msgspec.structs import replace
 
 from hearthline.protocol.link import Identity
+from hearthline.protocol.pki.authority import read_certificate
 from hearthline.replica.config import SupervisorConfig
 from hearthline.replica.disk import ReplicaDisk
 from hearthline.replica.disk_monitor import DiskMonitor
@@ -46,6 +47,9 @@ class Replica:
         directory = config.credentials_directory
         self.revocations = (
             Revocations(config, directory, disk.crl_path, group) if directory else None
+        )
+        self._credential_expires_at = (
+            read_certificate(directory).not_valid_after_utc.timestamp() if directory else None
         )
         group.connector.admit_peer = self.admit_peer
         group.get_write_timeout_s = self.compute_write_timeout_s
@@ -134,6 +138,7 @@ class Replica:
             is_position_unchecked=has_data and self.log_check is LogCheck.FIRST_PENDING,
             damaged_position=self._limit_position(state.damaged_position) if has_data else None,
             journal_format=FORMAT_VERSION,
+            credential_expires_at=self._credential_expires_at,
         )
 
     async def observe_group(self, should_probe: bool) -> View:

@@ -11,6 +11,7 @@ from prometheus_client.registry import Collector
 
 from hearthline.archive.usage import UsageBacklog
 from hearthline.journal.archive_position import open_usage_export, read_journal_view
+from hearthline.journal.stores import get_witness
 from hearthline.protocol.messages import SlotLimit
 from hearthline.protocol.pki.authority import read_certificate
 from hearthline.router.admin.schema import (
@@ -207,12 +208,20 @@ class Monitor(Collector):
         yield GaugeMetricFamily("hearthline_entry", "1 if the metro only forwards.", self.is_entry)
         yield _build_gauge(
             "credential_expiry_timestamp_seconds",
-            "When a certificate that this process has loaded expires.",
+            "When a certificate that this process or one of its replicas has loaded expires.",
             "credential",
-            self._expiry_times,
+            self._expiry_times | self._list_replica_expiry_times(),
         )
         for name, description, value in (*_list_scalars(overview), *self._list_journal_scalars()):
             yield GaugeMetricFamily(f"hearthline_{name}", description, value)
+
+    def _list_replica_expiry_times(self) -> dict[str, float]:
+        statuses = get_witness(self._router.storage.migrated_store.inner_store).statuses.values()
+        return {
+            f"replica-{each.name}": each.credential_expires_at
+            for each in statuses
+            if each.credential_expires_at
+        }
 
     def _list_journal_scalars(self) -> Iterator[tuple[str, str, float]]:
         registry = self._router.registry

@@ -46,6 +46,8 @@ class SupervisorStatus(msgspec.Struct, frozen=True):
     """Replaces `position` if the database is damaged, because an intact one is preferred."""
     journal_format: int = 0
     """The newest format whose checksums it can verify."""
+    credential_expires_at: float | None = None
+    """The Unix time at which the certificate that the supervisor has loaded expires."""
 
 
 class WitnessRequest(msgspec.Struct, frozen=True):
