@@ -95,6 +95,25 @@ def test_backup_restores_the_embedded_object_store_only_if_that_is_lost(tmp_path
             create_exported_response(cluster, tmp_path / "usage")
 
 
+def test_restore_of_a_lost_store_does_not_bill_the_backups_last_requests_again(tmp_path):
+    """K20."""
+    with start_cluster(tmp_path / "state") as cluster:
+        directory = cluster.state_directory
+        arguments = tmp_path / "backup", "--sqlite-path", directory / "local.sqlite"
+        with cluster.create_client() as client:
+            request = build_chat_request(1)
+            request_ids = [client.chat.completions.create(**request).id for _ in range(20)]
+        invoke_command("journal", "backup", *arguments)
+        create_exported_response(cluster, tmp_path / "usage")
+    for path in [*directory.glob("local.sqlite*"), *directory.glob("object-store.db*")]:
+        path.unlink()
+    invoke_command("journal", "restore", *arguments)
+    with start_cluster(tmp_path / "state") as cluster:
+        create_exported_response(cluster, tmp_path / "new-usage")
+    records = (tmp_path / "usage").read_text() + (tmp_path / "new-usage").read_text()
+    assert set(map(records.count, request_ids)) == {1}
+
+
 def test_completions_after_a_restore_of_lost_files_survive_the_routers(create_cluster, tmp_path):
     cluster = create_cluster(journal="sqlite", node_count=2, router_count=2)
     journal_path = cluster.state_directory / "local.sqlite"

@@ -3,6 +3,7 @@
 The log is never rolled back, so a cursor stays valid through every recovery of the journal.
 """
 
+import contextlib
 from typing import NamedTuple
 
 import msgspec
@@ -139,6 +140,7 @@ async def create_export_state(archive: Archive, state: ExportState) -> None:
 
 async def invalidate_cursors(objects: ObjectStore, new_journal_id: str) -> None:
     """Give each export a new journal ID, because a rolled-back store reuses its entry numbers."""
+    await _create_missing_states(objects)
     for info in await objects.list_objects(_DIRECTORY):
         if stored := await objects.get_object(info.path):
             state = decode_object(info.path, stored.data, ExportState)
@@ -153,6 +155,18 @@ async def invalidate_cursors(objects: ObjectStore, new_journal_id: str) -> None:
 async def read_acknowledged_number(archive: Archive) -> int:
     stored = await archive.objects.get_object(path := _get_state_path(archive))
     return decode_object(path, stored.data, ExportState).acknowledged_number if stored else 0
+
+
+async def _create_missing_states(objects: ObjectStore) -> None:
+    """Give each log that has never been exported the ID that a first export would give it."""
+    after = ""
+    while infos := await objects.list_objects("log", after, limit=1):
+        archive = Archive(objects, infos[0].path.split("/")[1])
+        after = max(infos[0].path, f"log/{archive.name}/~")
+        if end_number := await archive.log.find_end_number():
+            with contextlib.suppress(DamagedObjectError):
+                entry = await archive.log.read_entry(end_number - 1)
+                await create_export_state(archive, ExportState(f"{entry.cluster_id:x}"))
 
 
 def _get_state_path(archive: Archive) -> str:

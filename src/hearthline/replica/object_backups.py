@@ -5,6 +5,7 @@ import contextlib
 import os
 import secrets
 import sqlite3
+import time
 from pathlib import Path
 
 from hearthline.archive.usage import invalidate_cursors
@@ -15,6 +16,8 @@ from hearthline.objects.sqlite import SqliteObjectStore
 from hearthline.protocol.files import sync_directory, update_private_file
 from hearthline.replica.scratch import create_scratch_directory
 
+_ARCHIVE_DELAY_S = 6.0
+"""Three passes of the archiver, within which it normally logs an outcome and its delivery."""
 _CONFLICT_QUERY = """
 SELECT path FROM main.objects AS saved
 WHERE (path = ? OR path GLOB 'erased/*' OR path GLOB 'registry/entries/*' OR path GLOB 'log/*')
@@ -55,8 +58,11 @@ def _get_location_path(sqlite_path: Path) -> Path:
 def add_objects(store_path: Path, backup_path: Path, identity: bytes | None) -> None:
     """Call it after copying the journal, which must never be ahead of its object store.
 
-    `identity` is the one that the journal has recorded for its store, if any.
+    `identity` is the one that the journal has recorded for its store, if any. A store in use is
+    copied after a delay, because a restore would bill the journal's unarchived outcomes again.
     """
+    if (path := store_path.resolve()).with_name(f"{path.name}-wal").exists():
+        time.sleep(_ARCHIVE_DELAY_S)
     try:
         with contextlib.closing(sqlite3.connect(backup_path, isolation_level=None)) as backup:
             backup.execute("ATTACH ? AS store", [str(store_path)])
