@@ -6,7 +6,7 @@
 
 **Issue:** After a metro's renaming, its homes do not serve until they enrol again
 
-**Workaround:** [Enrol them again](../../docs/storage.md#the-object-store)
+**Workaround:** [Enrol them again](../../docs/deployment.md#rename-a-metro)
 
 **Found by:** an independent model-run test
 
