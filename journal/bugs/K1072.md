@@ -15,6 +15,8 @@ Every router also reads the whole last entry every 10 s, so one of 1 MiB costs 6
 
 **Cause:** Entries are appended one at a time, and every router follows the store itself. See [target.md](../target.md#the-shared-parts).
 
-**Test:** None. It is a rate at 600 routers, which a short test cannot show.
+**Test:** `tests/registry/test_change_rate.py`, with two expected failures
 
-**Failed attempts:** None. One reader for each metro would cut the reads, but its routers would then depend on it to tell an unknown key from a new one.
+**Failed attempts:** In a prototype, only a metro's first router polled the log while entries arrived through the cache. The others read it every 2 s, which they need to tell an unknown key from a new one.
+With ten routers and six changes a second, the reads fell from 10.4 to 9.1 a second for each, where the limit is 9.2. With twelve changes they stayed above 16, and the log took under ten of them, as before.
+Each entry is signed for its position, with a key that only its caller has sent, so a writer cannot merge another router's entries into its own.

@@ -15,6 +15,7 @@
 **Cause:** Three causes are removed: [long batches of a compaction](../compaction.md#stalls-under-a-large-batch), [a queue of lines for each feeder](../batches.md#the-queue-in-the-journal), and [the price of interrupting a line](../flex.md#long-prompts-beside-a-batch), which kept long prompts from the fastest GPUs.
 The first phase of a compaction remains, and long prompts still share the fastest GPUs with more chat than without a batch.
 
-**Test:** `test_several_feeders_queue_under_one_line_for_each_slot_in_the_journal` and `test_only_a_long_prompt_interrupts_flex_work_for_a_faster_gpu` cover the last two changes. No test shows the remainder.
+**Test:** `test_several_feeders_queue_under_one_line_for_each_slot_in_the_journal` and `test_only_a_long_prompt_interrupts_flex_work_for_a_faster_gpu` cover the last two changes. The latter's long prompt gets the fast GPU with 16 of 16 seeds, and with 13 without the fix. It first sent a background request, whose cost has no term for lateness, so that noise decided it.
+The expected failure is `test_long_prompt_starts_in_time_after_short_ones` in `tests/simulator/test_flex_queue.py`.
 
 **Failed attempts:** Batches of 4,000 keys, etcd's `array` free list, and a price on fast GPUs for short prompts. The entries above have the figures.

@@ -10,4 +10,4 @@
 
 **Fix:** The page has it, so both metros get one key.
 
-**Test:** None. The old release's command cannot change.
+**Test:** `tests/migrations/test_fleet_upgrade.py::test_each_metro_serves_while_the_other_is_upgraded` follows the page. The old release's command cannot change, so a repeat without the option still prints a second key.

@@ -18,4 +18,5 @@
 
 **Test:** `tests/simulator/test_renamed_metro.py::test_repeat_of_an_earlier_key_returns_its_answer`, which has the open part as an expected failure
 
-**Failed attempts:** None. The remainder was found at the end of a session, and needs a voter that can sign for its earlier name.
+**Failed attempts:** A prototype sent the earlier name's ballots to the renamed metro, and the expected failure passed. But only a metro's own routers can sign its settlement, so the earlier name stays a voter for ever, and `--lost` is still needed.
+Until then one journal casts two of a key's three votes, and so would a stolen router that claims the name ([K1608](K1608.md)). It was not kept.

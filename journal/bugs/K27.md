@@ -20,6 +20,8 @@
 
 **Cost:** None.
 
-**Failed attempts:** Nothing was built.
+**Failed attempts:** In a prototype, a blocked router removed the log's index, so that no other could acknowledge a commit, and then replaced the journal with a copy. It wrote again after 0.03 s, or after 1 s with 300 MB, and the paused commit failed cleanly.
+But those are two steps. With the router killed between them and started again, two processes had separate locks on one log. In 3 of 3 runs, the paused one then overwrote all 20 writes that the other had acknowledged.
+A lock around both steps can be held by a paused router too. A slow fsync also looks like a pause, and would start a copy on that slow disk.
 
 **A weaker test:** `tests/batches/test_faults.py::test_feeder_is_paused_and_killed_and_drained` failed in three of six runs because of this bug. It now holds both SQLite write locks while it pauses the feeder, so no pause falls inside a commit.

@@ -2,11 +2,11 @@
 
 **Rank:** 3
 
-**Issue:** On busy cores, two rounds of `scripts/journal-faults` took over 40 s to recover, without a lost write
+**Issue:** On busy cores, two rounds of `scripts/journal-faults` took over 40 s to recover, without a lost write. An etcd that is paused before its first election delays another replica's start by 15 s
 
 **Workaround:** Give replicas their own cores
 
-**Status:** partly fixed. The later failure below is unexplained, and no test shows it.
+**Status:** partly fixed. The later failure below is unexplained, and has not recurred.
 
 **Found by:** `scripts/journal-faults`, with seed 1 in round 5
 
@@ -16,11 +16,11 @@
 
 **Fix:** A supervisor reports no `candidate_index` once its etcd has responded and then been silent for 5 s. That is also how long a start waits for a silent supervisor.
 
-**Test:** `tests/journal/replicas/test_paused_replica.py::test_start_does_not_await_an_election_that_needs_a_paused_etcd`. No test can show the remainder while its cause is unknown.
+**Test:** `test_start_does_not_await_an_election_that_needs_a_paused_etcd` in `tests/journal/replicas/test_paused_replica.py`, and the expected failure after it. No test can show the later failure while its cause is unknown.
 
 **Cost:** If the paused etcd has the only copy of commits that another disk has lost, it is left out of the election after 5 s instead of 15 s. The journal then stops for a forced recovery, as K3 describes.
 
-**Failed attempts:** None. An etcd that is paused before its first response still causes the whole wait, because a healthy one is as silent until its first election.
+**Failed attempts:** The fix cannot cover an etcd that is paused before its first response, because a healthy one is as silent until its first election. A start that awaited neither would let a shorter log win ([K3](K3.md)).
 
 **A later failure:** With the fix, that round took 21.6 s, but round 11 of the same seed exceeded the 40 s, with nothing paused. The restarted member of a bare majority took 9 s to begin verifying its checksums and 11 s to finish, and the second of two empty replicas was still a learner at the limit. The cause of those times is unknown.
 

@@ -22,4 +22,6 @@ the damage does not fail its neighbours. Damage to both the table and its index,
 
 **Cost:** The journal takes no writes during the rebuild, which needs disk for two more copies.
 
-**Failed attempts:** None, because no fix can keep P1. The table and both indexes each list every key, and the rebuild needs only one of them. Once all three are lost, nothing says which keys existed: a journal that served its remaining pages could run a finished request again, or call an acknowledged one unknown. That is the loss of the only copy, as in [K8](K8.md), and a restore makes it explicit.
+**Failed attempts:** A prototype also collected the keys from every intact page, without following the trees. In 300 runs, 64, 256 or 1,024 KiB of a journal of 16 MiB were zeroed. The present rebuild handled 85, and the prototype found every key in 50 more.
+In the other 165 it lacked up to 903 of 20,000 keys, and it cannot tell those runs from the 50. Nothing then says which keys existed, so a journal that served its remaining pages could run a finished request again, or call an acknowledged one unknown.
+That is the loss of the only copy, as in [K8](K8.md), and a restore makes it explicit.

@@ -18,8 +18,16 @@
 that admission sees. After `SQLITE_FULL` the store checkpoints, and repeats each transaction alone. A file holds 8 MiB of that reserve, and is deleted
 when another program has filled the disk. One checkpoint then fits, after which deletes reuse the log.
 
-**Test:** `tests/journal/test_sqlite_faults.py`. It needs a mount namespace, and is skipped without one. The remainder has no expected failure, because another program must write between two system calls.
+**Test:** `tests/journal/test_sqlite_faults.py`, which also has the expected failure. It needs a mount namespace, and is skipped without one.
 
 **Cost:** One `statvfs` and one `stat` for each batch with writes, and the reserve. A program that takes the 8 MiB between the file's deletion and the checkpoint still blocks expiry.
 
-**Failed attempts:** None.
+**Failed attempts:** A prototype kept the reserve in the journal's own files: before each commit it allocated the database's new pages, and 8 MiB of the log. A program that takes every free block at once then stopped the deletes in these runs:
+
+| The disk fills | With the reserve's file | With the prototype |
+|---|---|---|
+| Between two commits | 10 of 10 | 0 of 10 |
+| As the log is truncated, which erases text every 30 s | 10 of 10 | 10 of 10 |
+| While the routers are stopped, since SQLite deletes its log | 10 of 10 | 10 of 10 |
+
+A real process that raced for the reserve's file won in 1 of 30 runs. The prototype was not kept for that gain, because it needs a second descriptor of the database, and closing one drops all of the process's SQLite locks on that file.

@@ -73,6 +73,17 @@ async def delete_on_full_disk():
 
 asyncio.run(delete_on_full_disk())
 """
+EAGER_PROGRAM_SCRIPT = """
+import contextlib, pathlib, sys
+from hearthline.store.sqlite.file import DiskReserve
+
+def delete_and_refill(reserve, delete_file=DiskReserve.delete_file):
+    delete_file(reserve)
+    with contextlib.suppress(OSError), pathlib.Path(sys.argv[1], "eager").open("ab") as file:
+        file.write(bytes(8 << 20))
+
+DiskReserve.delete_file = delete_and_refill
+"""
 FULL_OBJECT_STORE_SCRIPT = """
 import asyncio, contextlib, itertools, os, pathlib, sys
 from hearthline.objects.interface import ObjectStoreUnavailableError
@@ -263,8 +274,10 @@ def test_journal_that_fills_its_disk_can_still_delete(tmp_path):
     assert run_on_small_disk(tmp_path, FULL_DISK_SCRIPT) == ""
 
 
-def test_sqlite_journal_deletes_on_a_disk_that_another_program_has_filled(tmp_path):
-    assert run_on_small_disk(tmp_path, SHARED_DISK_SCRIPT) == ""
+@expect_failure_if("takes_reserve", "K97: the reserve is free until the checkpoint uses it")
+def test_sqlite_journal_deletes_on_a_disk_that_another_program_has_filled(tmp_path, takes_reserve):
+    script = (EAGER_PROGRAM_SCRIPT if takes_reserve else "") + SHARED_DISK_SCRIPT
+    assert run_on_small_disk(tmp_path, script) == ""
 
 
 @pytest.mark.parametrize("free_bytes", [1 << 20, 20 << 20])

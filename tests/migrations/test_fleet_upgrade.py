@@ -134,11 +134,28 @@ def export_usage(fleet):
     return [json.loads(line) for line in path.read_text().splitlines()]
 
 
+def rotate_key_in_both_releases(fleet, tenant):
+    """K1401. Follow docs/upgrading.md while only the first metro is upgraded; return the key."""
+    api_key = fleet.run_admin_command("key", "rotate", tenant, exit_code=1).stdout.split()[0]
+    fleet.program, options = extract_release("0.8.0"), ("--key-hash", hash_secret(api_key))
+    fleet.run_admin_command("key", "rotate", tenant, "--metro", METROS[1], *options)
+    fleet.program = HEARTHLINE
+    return api_key
+
+
+def check_keys(fleet, expected_statuses):
+    for metro, (api_key, status) in itertools.product(METROS, expected_statuses.items()):
+        call = f"{get_url(fleet, metro)}/models", api_key
+        wait_until(lambda call=call, status=status: call_url(*call)[0] == status)
+
+
 def test_each_metro_serves_while_the_other_is_upgraded(tmp_path):
     with GeneratedFleet(tmp_path) as fleet:
         api_key = start_old_fleet(fleet, METROS)
         revoked_key = fleet.run_admin_command("key", "create", "acme").stdout.strip()
         fleet.run_admin_command("key", "revoke", hash_secret(revoked_key))
+        fleet.run_admin_command("tenant", "create", "beta")
+        key_statuses = {fleet.run_admin_command("key", "create", "beta").stdout.strip(): 401}
         customer = Customer(fleet, api_key)
         for metro in METROS:
             wait_until(lambda metro=metro: customer.is_served_by("east", metro))
@@ -153,6 +170,9 @@ def test_each_metro_serves_while_the_other_is_upgraded(tmp_path):
             with customer.stream_continuously(other_metro):
                 restart_units(fleet, f"{metro}/{metro}0", "router@0", "journal")
                 wait_until(lambda metro=metro: customer.is_served_by(metro, metro))
+            if metro == METROS[0]:
+                key_statuses[rotate_key_in_both_releases(fleet, "beta")] = 200
+            check_keys(fleet, key_statuses)
             for key, request_id in list(customer.keyed_ids.items()) if metro == METROS[0] else ():
                 # A key stays with its metro's release, and the other release refuses it.
                 own_metro, foreign_metro = METROS if f"_{metro}_" in request_id else METROS[::-1]

@@ -13,6 +13,7 @@ from hearthline.router.admission import permits
 from hearthline.router.placement.prompts import build_prompt
 from hearthline.router.policy import build_policy
 from hearthline.testbed.fake_engine.config import MODEL
+from hearthline.testbed.outcomes import is_clean_800
 from hearthline.testbed.scenario import GpuClass, Metro
 from hearthline.testbed.simulator import cluster as cluster_module
 from hearthline.testbed.simulator.usage import list_written_usage
@@ -22,7 +23,7 @@ from tests.support.background_requests import (
     read_records,
     submit_background,
 )
-from tests.support.expected_failures import check_setup
+from tests.support.expected_failures import check_setup, expect_failure_if
 from tests.support.simulator import METRO, create_cluster, create_request, make_call
 
 ROUTER_ID = f"{METRO}-router-0"
@@ -241,10 +242,33 @@ def select_class_beside_flex_work(prompt_tokens, seed):
 
 
 def test_only_a_long_prompt_interrupts_flex_work_for_a_faster_gpu():
-    """K1073. The medium GPU would probably, but not safely, start the long prompt in time.
-
-    The two costs are close, so the round trips and the ranking's noise decide. Without the fix,
-    the fast GPU gets none.
-    """
+    """K1073. The medium GPU would probably, but not safely, start the long prompt in time."""
     assert {select_class_beside_flex_work(300, seed) for seed in range(8)} == {"medium"}
-    assert "fast" in (select_class_beside_flex_work(5000, seed) for seed in range(16))
+    assert {select_class_beside_flex_work(5000, seed) for seed in range(16)} == {"fast"}
+
+
+@expect_failure_if("has_flex_work", "K1073: short prompts avoid flex work, and fill the fast GPU")
+def test_long_prompt_starts_in_time_after_short_ones(has_flex_work):
+    classes = (
+        GpuClass("fast", 0.25, 8, 14_000, 30, 0.0, 50, 25),
+        GpuClass("medium", 0.75, 8, 5000, 30, 0.0, 50, 25),
+    )
+    cluster = create_cluster(metros=(Metro(METRO, nodes=4, routers=1),), gpu_classes=classes)
+    (fast_id,) = [i for i, home in cluster.plan.homes.items() if home.gpus[0].name == "fast"]
+    chats = [create_request(index, 300 * index, 200, 300) for index in range(12)]
+
+    async def submit_requests():
+        await cluster.wait_until_ready()
+        await cluster.set_budget(fast_id, 0)
+        await asyncio.sleep(3)
+        for index in range(24 if has_flex_work else 0):
+            await submit_background(cluster, ROUTER_ID, 900, is_flex=True, label=f"flex{index}")
+        await asyncio.sleep(2)
+        await cluster.set_budget(fast_id, 10_000)
+        await asyncio.sleep(10)
+        requests = [*chats, create_request(len(chats), 4000, 1, 6000)]
+        return await cluster.create_client().replay(requests, cluster.runtime.get_wall_time())
+
+    *short_records, long_record = cluster.scheduler.run(submit_requests())
+    check_setup(all(map(is_clean_800, short_records)), "clean short chats")
+    assert is_clean_800(long_record)

@@ -10,8 +10,10 @@ import sys
 import pytest
 
 from hearthline.replica import operations
+from hearthline.replica.rules import WITNESS_TIMEOUT_S
 from hearthline.store.interface import Transaction
 from hearthline.store.witness.messages import Phase
+from tests.support.expected_failures import expect_failure
 from tests.support.journal import WITNESS_DELAY_S, ReplicaGroup, WriteLoad, assert_recovered
 from tests.support.waiting import wait_for_result
 
@@ -119,3 +121,27 @@ async def test_start_does_not_await_an_election_that_needs_a_paused_etcd(start_g
     await group.wait_for_phase("b", Phase.VOTER)
     os.kill(etcd_pid, signal.SIGCONT)
     await assert_recovered(group, load)
+
+
+@expect_failure("K414: a healthy etcd is as silent until its first election")
+async def test_start_does_not_await_an_etcd_that_has_never_responded(start_group):
+    group, load = await start_group(commands={"b": NO_ELECTION_TIMEOUT_COMMAND})
+    await load.wait_for_writes(200)
+
+    async def pause_etcd(name):
+        async def fetch_etcd_pid():
+            return (status := await group.fetch_status(name)) and status.etcd_pid
+
+        os.kill(etcd_pid := await wait_for_result(fetch_etcd_pid), signal.SIGSTOP)
+        return etcd_pid
+
+    group.kill("a", "b")
+    surviving_pid = await pause_etcd("c")  # So that the etcd of `a` sees no election.
+    group.start("a")
+    await pause_etcd("a")
+    os.kill(surviving_pid, signal.SIGCONT)
+    await asyncio.sleep(WITNESS_TIMEOUT_S)  # Its supervisor then counts it as a candidate again.
+    group.start("b")
+    await wait_for_result(functools.partial(group.fetch_status, "b"))
+    await asyncio.sleep(2 * WITNESS_TIMEOUT_S)
+    assert (status := await group.fetch_status("b")).etcd_pid, status.reason
