@@ -16,3 +16,14 @@ In five runs the hypervisor withheld a core for more than 0.5 s of one second, a
 The medians are 99.80% and 99.81% clean, and 7.97 and 8.18 ms of router CPU, which is 2.6% more. The scenario has no spend limit, conversation or batch, and routers' memory was not recorded.
 
 Each bug's file has the cost of its own fix.
+
+## After the speed work and the second round of fixes
+
+The same command ran with seeds 9721 to 9723, alternating 33e50d58 with cacb253d. Routers' memory was not recorded.
+
+| | 0.9.0 | cacb253d |
+|---|---|---|
+| Clean | 98.38% (invalid), 99.82%, 99.90% | 99.86%, 99.83%, 99.89% |
+| First token p50 | 282 to 340 ms | 252 to 261 ms |
+| First token p99 | 707 to 819 ms | 691 to 704 ms |
+| Router CPU per request | 6.8 to 7.8 ms | 6.2 to 7.6 ms |

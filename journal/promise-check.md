@@ -150,3 +150,7 @@ Almost every record first failed on a rule that an earlier change had broken wit
 A second model read these changes, and judged them justified by the promises.
 
 `simulate-faults --seeds 20000:23000` ran at af15c574: 2,999 passed. In seed 21541, moved requests still filled the six slots 15 s after the faults, so its probes got 429. The rule is unchanged.
+Its cause was [K2460](bugs/K2460.md).
+
+At a0797e44, with seed 31, six of the seven failed scenarios passed, and so did `disks`. `full-journal` still failed, on [K2550](bugs/K2550.md).
+With seed 41 and four cores at d348913b, `accounts-random` and `forwarding-random` passed, and `forwarding-weights` was inconclusive again: one 503 came while a process waited 2.1 s for a core.
