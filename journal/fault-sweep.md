@@ -8,7 +8,7 @@
 | Faults | A call to another router that arrives late. A write that applies just before an outage |
 | Checks | Exactly the appended turns and the output file's lines are billed and paid. Another tenant's file is intact. A sum or a download is whole, or an error. Every run ends |
 
-All points of those features take about 40 core-minutes, so the suite runs every third or twelfth. They showed one bug, [K2261](bugs/K2261.md).
+All points of those features take about 40 core-minutes, so the suite runs every third or sixth. They showed one bug, [K2261](bugs/K2261.md).
 
 A late write follows the delete by 10 to 70 s, because each simulated hour takes about a minute. With `SWEEP_LATE_DELAY_S=4000`, creations, additions, turns and uploads kept their models. A file's part that arrives so late stays, unreadable, until the cleaner's next check, at up to four times its delay.
 

@@ -12,7 +12,7 @@ from hearthline.router.config import MetroConfig
 from hearthline.testbed.fake_engine.config import MODEL
 from hearthline.testbed.scenario import Metro, Tenant
 from hearthline.testbed.simulator.router import create_credentials
-from tests.support.conversation_client import Client
+from tests.support.conversation_client import TURN, Client
 from tests.support.expected_failures import expect_failure
 from tests.support.journal_simulation import restore_database
 from tests.support.simulation.forwarding import set_routing
@@ -124,6 +124,26 @@ def test_delete_erases_the_turns_of_an_earlier_name_that_is_declared_lost():
         for router_id in METRO_ROUTERS:
             fleet.cluster.routers[router_id].resume()
         await fleet.wait_for_erasure(SECRET)
+
+    client.run(run_steps)
+
+
+def test_turn_of_an_earlier_name_that_is_declared_lost_is_appended():
+    """K2444. The conversation's metro is cut off until the renaming."""
+    client = Client()
+
+    async def run_steps():
+        await client.create_turn(background=True, max_output_tokens=60)
+        client.cut_off_entry()
+        await asyncio.sleep(10)
+        await rename_metro_everywhere(client.fleet, "aurora")
+        client.cut_off_entry(False)
+        await asyncio.sleep(10)
+        weights = {"entry": 1, "aurora": 1, METRO: 0}
+        await set_routing(client.cluster, Routing(1, weights, lost_metros=(METRO,)))
+        assert await client.list_texts() == TURN
+        await asyncio.sleep(20)
+        assert not client.list_owed_keys()
 
     client.run(run_steps)
 
