@@ -6,6 +6,7 @@ import logging
 import pytest
 
 from hearthline.protocol.link import Identity, Role
+from hearthline.protocol.pki.credentials import hash_secret
 from hearthline.registry.changes import AddKey, Author, CreateTenant, DrainHome, RevokeKey
 from hearthline.registry.entries import Position, RelayRevocations, encode_entry
 from hearthline.registry.home_changes import RedeemToken
@@ -13,6 +14,8 @@ from hearthline.registry.log import LogFailedError
 from hearthline.registry.mirror import LogMirror
 from hearthline.registry.segments import get_entry_path
 from hearthline.registry.state import EnrolledHome, EnrolmentToken, Registry, RegistryError
+from hearthline.journal.roster import Roster, StoredRoster
+from hearthline.store.interface import StoreUnavailableError
 from hearthline.testbed.scenario import Metro
 from hearthline.testbed.simulator.credentials import ROOT_SIGNING_KEY
 from hearthline.testbed.simulator.objects import MemoryObjectStore
@@ -226,6 +229,35 @@ def test_revocation_without_the_object_store_outlasts_a_restore(has_backup, is_r
             assert not simulated.router.registry.pending_revocations
         await call_router(cluster, first_id, load_entries)
         assert not cluster.routers[first_id].router.registry.pending_revocations
+
+    run_script(cluster, run_steps)
+
+
+def test_router_without_its_journal_refuses_a_key_once_that_is_revoked(monkeypatch):
+    """K2401. The router still reads the log."""
+    cluster = create_cluster()
+    first_id, cut_off_id, _ = cluster.routers
+    api_keys = [f"hl-key{index}" for index in range(8)]
+
+    async def fail_call(*_):
+        await asyncio.sleep(0.1)
+        raise StoreUnavailableError("cut off")
+
+    async def lose_journal(router):
+        roster = Roster(cut_off_id, router.config.link_address)
+        await StoredRoster(router.store, roster).merge_copies()
+        store = router.storage.migrated_store.inner_store
+        monkeypatch.setattr(store, "transact", lambda _: asyncio.ensure_future(fail_call()))
+
+    async def run_steps():
+        key_hashes = list(map(hash_secret, api_keys))
+        await commit_change(cluster, first_id, *(AddKey("tenant", each) for each in key_hashes))
+        await call_router(cluster, cut_off_id, lose_journal)
+        await asyncio.sleep(10)
+        for api_key, key_hash in zip(api_keys, key_hashes, strict=True):
+            assert check_key(cluster, cut_off_id, api_key) == 200
+            await commit_change(cluster, first_id, RevokeKey(key_hash))
+            assert check_key(cluster, cut_off_id, api_key) == 401
 
     run_script(cluster, run_steps)
 

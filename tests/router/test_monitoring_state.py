@@ -5,7 +5,7 @@ import random
 import pytest
 
 from hearthline.router import failures
-from hearthline.router.admin.roster import Roster
+from hearthline.journal.roster import Roster
 from hearthline.router.admin.traffic import TrafficHistory, summarize_rates
 from hearthline.router.metrics import MAX_TENANT_MODEL_PAIRS, Metrics
 

@@ -8,7 +8,7 @@ from typing import NamedTuple
 import msgspec
 from msgspec.structs import replace
 
-from hearthline.router.admin.roster import RosterEntry
+from hearthline.journal.roster import RosterEntry
 from hearthline.router.admin.schema import (
     MAX_LISTED_HOMES,
     FleetView,

@@ -26,7 +26,7 @@ from hearthline.router.admin.clean_share import (
 )
 from hearthline.router.admin.monitor import Monitor
 from hearthline.router.admin.request_history import read_history
-from hearthline.router.admin.roster import Roster, RosterEntry, StoredRoster
+from hearthline.journal.roster import Roster, RosterEntry, StoredRoster
 from hearthline.router.admin.schema import (
     CleanHistory,
     FleetView,

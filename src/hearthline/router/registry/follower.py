@@ -21,6 +21,7 @@ from hearthline.registry.segments import (
     write_segment,
 )
 from hearthline.registry.state import Registry, RegistryError
+from hearthline.journal.roster import read_link_addresses
 from hearthline.router.registry.cache_reader import CacheReader
 from hearthline.router.registry.cache_writer import CacheWriter
 from hearthline.router.registry.changes import ChangedNames, ChangeNotifier
@@ -151,12 +152,16 @@ class RegistryFollower:
         state = await self._writer.write_entries(await self._cache.read_state())
         if state.head.position.number < number:
             raise StoreUnavailableError(f"its copy of the registry lacks entry {number - 1} so far")
-        # A router that does not answer stops serving once its last heartbeat is that old.
+        # A router that does not answer stops serving once its last heartbeat is that old, and so
+        # is its last read of the log. One that has lost its journal is only in the roster.
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(SESSION_TIMEOUT_S):
                 members = await read_members(self._store)
-                members.pop(self._membership.session_id or "", None)
-                calls = (self._call_router(each.link_address, number) for each in members.values())
+                addresses = dict.fromkeys(await read_link_addresses(self._store))
+                addresses |= dict.fromkeys(each.link_address for each in members.values())
+                if own_member := members.get(self._membership.session_id or ""):
+                    del addresses[own_member.link_address]
+                calls = (self._call_router(address, number) for address in addresses)
                 if not all(await asyncio.gather(*calls)):
                     await asyncio.sleep(SESSION_TIMEOUT_S)
 

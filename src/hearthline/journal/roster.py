@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from hearthline.journal.sessions import Member
 from hearthline.store import keys
 from hearthline.store.corruption import decode_entry
-from hearthline.store.interface import Store, Transaction
+from hearthline.store.interface import Result, Store, Transaction
 from hearthline.store.values import encode_value
 
 _MAX_REMOVED_COUNT = 256
@@ -63,9 +63,7 @@ class StoredRoster:
         """Make both copies equal if the roster has changed, or raise `StoreUnavailableError`."""
         while self._roster.entries != self._stored_entries:
             result = await self._store.transact(Transaction(reads=[keys.ROSTER]))
-            entry = result.find_entry(keys.ROSTER)
-            stored = (decode_entry(entry, dict[str, RosterEntry]) if entry else None) or {}
-            self._roster.merge_entries(stored)
+            self._roster.merge_entries(stored := _decode_roster(result))
             merged = dict(self._roster.entries)
             write = Transaction(
                 [(keys.ROSTER, result.get_revision(keys.ROSTER))],
@@ -74,3 +72,14 @@ class StoredRoster:
             )
             if merged == stored or (await self._store.transact(write)).is_applied:
                 self._stored_entries = merged
+
+
+async def read_link_addresses(store: Store) -> list[str]:
+    """Return the address of each router that the metro should have, also without a session."""
+    roster = _decode_roster(await store.transact(Transaction(reads=[keys.ROSTER])))
+    return [each.link_address for each in roster.values() if not each.is_removed]
+
+
+def _decode_roster(result: Result) -> dict[str, RosterEntry]:
+    entry = result.find_entry(keys.ROSTER)
+    return (decode_entry(entry, dict[str, RosterEntry]) if entry else None) or {}
