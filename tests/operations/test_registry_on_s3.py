@@ -19,6 +19,7 @@ from hearthline.testbed.fake_engine.config import MODEL
 from tests.support.commands import HEARTHLINE
 from tests.support.generated_fleet import HOST, GeneratedFleet
 from tests.support.operations import call_url
+from tests.support.registry import read_log
 from tests.support.s3 import BUCKET, run_s3_proxy, run_s3_server
 from tests.support.sdk import assert_single_run, build_chat_request, join_text
 from tests.support.waiting import wait_until
@@ -47,6 +48,11 @@ def try_streams(fleet, api_key):
             )
             assert_single_run(join_text(chunks), 10)
         return True
+
+
+async def is_link_recorded(store_config):
+    """A router appends that entry up to 2 s after the link, and a test counts the entries."""
+    return (await read_log(S3ObjectStore(store_config))).current.homes["garage"].expires_at > 0
 
 
 @pytest.fixture(scope="module")
@@ -85,6 +91,7 @@ def fleet(tmp_path_factory):
         fleet.start_process("watchdog", *HEARTHLINE, "node", "watchdog", *options)
         fleet.start_process("garage", *HEARTHLINE, "node", *options)
         wait_until(lambda: try_streams(fleet, "from the file"))
+        wait_until(lambda: asyncio.run(is_link_recorded(config)))
         yield fleet
 
 

@@ -5,6 +5,7 @@ import logging
 
 import pytest
 
+from hearthline.journal.roster import Roster, StoredRoster
 from hearthline.protocol.link import Identity, Role
 from hearthline.protocol.pki.credentials import hash_secret
 from hearthline.registry.changes import AddKey, Author, CreateTenant, DrainHome, RevokeKey
@@ -14,7 +15,6 @@ from hearthline.registry.log import LogFailedError
 from hearthline.registry.mirror import LogMirror
 from hearthline.registry.segments import get_entry_path
 from hearthline.registry.state import EnrolledHome, EnrolmentToken, Registry, RegistryError
-from hearthline.journal.roster import Roster, StoredRoster
 from hearthline.store.interface import StoreUnavailableError
 from hearthline.testbed.scenario import Metro
 from hearthline.testbed.simulator.credentials import ROOT_SIGNING_KEY

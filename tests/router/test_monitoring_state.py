@@ -4,8 +4,8 @@ import random
 
 import pytest
 
-from hearthline.router import failures
 from hearthline.journal.roster import Roster
+from hearthline.router import failures
 from hearthline.router.admin.traffic import TrafficHistory, summarize_rates
 from hearthline.router.metrics import MAX_TENANT_MODEL_PAIRS, Metrics
 

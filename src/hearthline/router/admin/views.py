@@ -16,6 +16,7 @@ from msgspec.structs import replace
 from hearthline.archive.concurrency import map_concurrently
 from hearthline.billing.totals import HOUR_S
 from hearthline.journal.checked_store import CheckedStore
+from hearthline.journal.roster import Roster, RosterEntry, StoredRoster
 from hearthline.journal.stores import get_witness
 from hearthline.ledger.records import format_month
 from hearthline.router.admin import summaries
@@ -26,7 +27,6 @@ from hearthline.router.admin.clean_share import (
 )
 from hearthline.router.admin.monitor import Monitor
 from hearthline.router.admin.request_history import read_history
-from hearthline.journal.roster import Roster, RosterEntry, StoredRoster
 from hearthline.router.admin.schema import (
     CleanHistory,
     FleetView,

@@ -7,6 +7,7 @@ import logging
 from collections.abc import Callable, Container, Sequence
 
 from hearthline.jobs import JobRunner
+from hearthline.journal.roster import read_link_addresses
 from hearthline.journal.sessions import SESSION_TIMEOUT_S, Membership, read_members
 from hearthline.objects.interface import ObjectStore, ObjectStoreUnavailableError
 from hearthline.registry.cache import RegistryCache
@@ -21,7 +22,6 @@ from hearthline.registry.segments import (
     write_segment,
 )
 from hearthline.registry.state import Registry, RegistryError
-from hearthline.journal.roster import read_link_addresses
 from hearthline.router.registry.cache_reader import CacheReader
 from hearthline.router.registry.cache_writer import CacheWriter
 from hearthline.router.registry.changes import ChangedNames, ChangeNotifier
