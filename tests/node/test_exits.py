@@ -4,6 +4,7 @@ import contextlib
 import os
 import pwd
 import signal
+import socket
 import subprocess
 import sys
 import time
@@ -381,6 +382,36 @@ def test_removed_engine_resumes_only_with_watts_that_the_home_has_given_up(
         wait_until(has_expected_lease)
         wait_until(lambda: home.get_engine_state() == expected_state)
         assert has_expected_lease()
+
+
+def test_replacement_gets_a_guard_beside_that_of_a_removed_engine(cluster, tmp_path):
+    """K2445. The budget covers only the replacement."""
+    with contextlib.ExitStack() as stack:
+        home = Home(cluster, tmp_path, stack, "external", is_managed=False)
+        home.start_work("abandoned")
+        home.cut_power()
+        home.run_steps("stop_agent stop_watchdog")
+        old_guard, old_engine = home.wait_for_guard(), home.engine
+        stack.callback(old_guard.kill)
+        with socket.create_server(("127.0.0.1", 0)) as listener:
+            url = f"http://127.0.0.1:{listener.getsockname()[1]}"
+        process = home.start_process("env", f"OLLAMA_HOST={url}", tmp_path / "ollama", "serve")
+        (tmp_path / "engine.pid").write_text(f"{process.pid}\n")
+        table = tomllib.loads((path := tmp_path / "node.toml").read_text())
+        table["engines"][0] |= {"url": url, "active_watts": 10}
+        path.write_text(tomli_w.dumps(table))
+        home.engine = psutil.Process(process.pid)
+        home.record = map_engine_record(tmp_path, *load_node_config(path, {}).engines)
+        cluster.set_power(NODE_ID, 20)
+        home.watchdog = psutil.Process(home.start_process(*home.command, "watchdog").pid)
+        wait_until(lambda: home.record.process_id and home.find_guard() != old_guard, timeout_s=20)
+        home.start_work("abandoned")
+        home.stop_watchdog()
+        stack.callback(home.wait_for_guard().kill)
+        home.cut_power()
+        cluster.set_power(NODE_ID, 20)
+        wait_until(lambda: home.get_engine_state() == "running")
+        assert old_engine.status() == psutil.STATUS_STOPPED
 
 
 async def test_guard_exits_once_the_engine_has_run_for_the_hidden_work_timeout(

@@ -25,6 +25,8 @@ from hearthline.node.record_file import map_record_file
 AGENT_PID_FILE = "agent.pid"
 WATCHDOG_PID_FILE = "watchdog.pid"
 GUARD_PID_FILE = "guard.pid"
+OLD_GUARD_PID_FILE = "old-guard.pid"
+"""Of a guard that has only engines which have left the configuration."""
 
 _BOOT_ID_PATH = Path("/proc/sys/kernel/random/boot_id")
 _LOCK_ATTEMPT_COUNT = 20

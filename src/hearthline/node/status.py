@@ -20,6 +20,7 @@ from hearthline.node.scheduling.gpu import Gpu
 from hearthline.node.state_files import (
     AGENT_PID_FILE,
     GUARD_PID_FILE,
+    OLD_GUARD_PID_FILE,
     find_process,
     is_locked,
     open_state_file,
@@ -88,8 +89,9 @@ def read_status(config: NodeConfig) -> NodeStatus:
     directory = config.state_directory
     if not is_locked(directory / AGENT_PID_FILE):
         message = f"no agent of this user is running with the state_directory {directory}"
-        if guard := find_process(directory / GUARD_PID_FILE):
-            message += f"; a guard keeps an engine under the lease, until `kill {guard.pid}`"
+        for name in (GUARD_PID_FILE, OLD_GUARD_PID_FILE):
+            if guard := find_process(directory / name):
+                message += f"; a guard keeps an engine under the lease, until `kill {guard.pid}`"
         raise ConfigError(message)
     try:
         status = msgspec.json.decode((directory / _STATUS_FILE).read_bytes(), type=NodeStatus)

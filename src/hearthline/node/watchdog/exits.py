@@ -26,8 +26,10 @@ from hearthline.node.panels.kinds import create_panel
 from hearthline.node.state_files import (
     AGENT_PID_FILE,
     GUARD_PID_FILE,
+    OLD_GUARD_PID_FILE,
     WATCHDOG_PID_FILE,
     is_locked,
+    list_record_paths,
     lock_pid_file,
     map_engine_record,
 )
@@ -41,7 +43,7 @@ from hearthline.node.watchdog.processes import (
     continue_engine,
     find_recorded_process,
 )
-from hearthline.node.watchdog.removed_engines import ReservingPanel
+from hearthline.node.watchdog.removed_engines import ReducedPanel, ReservingPanel
 from hearthline.process import STOP_SIGNALS, run_until_signal
 from hearthline.runtime import Runtime, read_lease_clock
 
@@ -88,10 +90,19 @@ async def serve_guard(config: NodeConfig) -> None:
     """
     directory = config.state_directory
     records = {engine.url: map_engine_record(directory, engine) for engine in config.engines}
+    is_old = False
+
+    def keep_removed_engines(guarded: NodeConfig) -> None:
+        """Leave the other engines, and `GUARD_PID_FILE`, to that watchdog and to its own guard."""
+        nonlocal config, is_old
+        if not is_old:
+            with contextlib.suppress(OSError):
+                (directory / GUARD_PID_FILE).replace(directory / OLD_GUARD_PID_FILE)
+        config, is_old = guarded, True
 
     def list_unwatched() -> tuple[bool, tuple[EngineConfig, ...]]:
-        """Return whether a watchdog runs, and the owner's engines that none has."""
-        has_watchdog = is_locked(directory / WATCHDOG_PID_FILE)
+        """Return whether a watchdog has taken over, and the owner's engines that none has."""
+        has_watchdog = is_old or is_locked(directory / WATCHDOG_PID_FILE)
         return has_watchdog, tuple(
             engine
             for engine in config.engines
@@ -102,7 +113,7 @@ async def serve_guard(config: NodeConfig) -> None:
     with lock_pid_file(directory / GUARD_PID_FILE):
         try:
             signal.pthread_sigmask(signal.SIG_UNBLOCK, STOP_SIGNALS)
-            engines = await _guard_engines(config, list_unwatched)
+            engines = await _guard_engines(config, list_unwatched, keep_removed_engines)
         except asyncio.CancelledError:
             for record in (records[engine.url] for engine in list_unwatched()[1]):
                 if record.agent_phase == AgentPhase.EXITED:
@@ -113,7 +124,9 @@ async def serve_guard(config: NodeConfig) -> None:
 
 
 async def _guard_engines(
-    config: NodeConfig, list_unwatched: Callable[[], tuple[bool, tuple[EngineConfig, ...]]]
+    config: NodeConfig,
+    list_unwatched: Callable[[], tuple[bool, tuple[EngineConfig, ...]]],
+    keep_removed_engines: Callable[[NodeConfig], None],
 ) -> tuple[EngineConfig, ...]:
     """Return the engines to release, once that is due.
 
@@ -126,6 +139,8 @@ async def _guard_engines(
         guarded = replace(config, engines=engines) if has_watchdog else config
         if has_watchdog and all(r.phase == Phase.RUNNING for r in _map_owner_records(guarded)):
             return engines
+        if has_watchdog:
+            keep_removed_engines(guarded)
         async with _enforce_lease(guarded, has_watchdog) as records:
             needed_at = read_lease_clock()
             while list_unwatched() == state:
@@ -153,6 +168,8 @@ async def _enforce_lease(
         for record in records:  # The last lease is the watchdog's, and no agent has these calls.
             record.lease_watts, record.uncancelled_count = 0.0, 0
         panel = ReservingPanel(panel, config.engines, records)
+    else:
+        panel = ReducedPanel(panel, list_record_paths(directory) - {e.record.path for e in engines})
     enforcer = Enforcer(
         config,
         runtime,

@@ -18,7 +18,7 @@ from hearthline.runtime import read_lease_clock
 
 
 class ReservingPanel:
-    """The guard's `Panel`. It answers 0 W until the other engines have had notice to yield."""
+    """The `Panel` for removed engines. It answers 0 W until the others have had their notice."""
 
     def __init__(
         self, panel: Panel, engines: Sequence[EngineConfig], records: Sequence[EngineRecord]
@@ -53,7 +53,7 @@ class ReservingPanel:
 
 
 class ReducedPanel:
-    """The watchdog's `Panel`. `record_paths` belong to the engines that it does not have."""
+    """The `Panel` for a home's present engines. `record_paths` belong to all others."""
 
     def __init__(self, panel: Panel, record_paths: set[Path]) -> None:
         self._panel, self._record_paths = panel, record_paths
