@@ -9,10 +9,10 @@
 **Symptom:** In one run of `assistants`, which shared its disk with another, 12 refusals with 503 came later than P4's 1.8 s.
 
 **Cause:** A keyed call with a long deadline waits up to 1.5 s for its commit. It then waited without a limit for the lookup of its key, in the same stalled journal.
-The run's records are gone, so this is inferred: its long prompts have such deadlines, and 12 simulations of that scenario with random stalls of the journal gave 12 such refusals, of up to 2.1 s. Six real runs on an idle disk gave none.
+The run's records are gone, so this is inferred: its long prompts have such deadlines, and eight simulations of that scenario with random stalls of the journal gave seven such refusals. Six real runs on an idle disk gave none.
 The 19 late starts of the run `spike` match [K1900](K1900.md), and came from starved agents ([K1060](K1060.md)).
 
-**Fix:** That refusal uses the lookup only if it has ended. The eight of those simulations that paused no router then had a slowest 503 of 1.69 s, against 1.98 s.
+**Fix:** That refusal uses the lookup only if it has ended. Those simulations then had a slowest 503 of 1.69 s, against 1.98 s.
 
 **Test:** `tests/simulator/test_refusal_times.py::test_keyed_calls_with_long_deadlines_are_refused_in_time_while_the_journal_stalls`
 

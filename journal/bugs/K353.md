@@ -23,5 +23,5 @@ That is an expected failure in `tests/node/test_learning.py::test_throttled_gpu_
 
 **Cost:** None measured.
 
-**Failed attempts:** None was run for the rest. Before the second tenant's first prefill, a throttled GPU and a tenant whose requests are slow by themselves
-give the agent the same samples, and K179 needs the opposite answer. Only a probe request of the agent's own could tell them apart.
+**Failed attempts:** A prototype took slow decoding beside a slow prefill as the GPU's own slowdown. The expected failure then passed. But a tenant with a large grammar causes both, and another tenant then got an offer from the idle GPU in 2 of 20 tries, against 20.
+That is [K179](K179.md) again, so it was not kept. Only a probe request of the agent's own could tell the two apart. It would need a slot and power, and was not built.

@@ -14,4 +14,5 @@
 
 **Test:** None shows it. The nearest is that of [K43](K43.md), a late start behind a stalled engine.
 
-**Failed attempts:** The records give no trigger, and the benchmark was not repeated.
+**Failed attempts:** Twelve simulations of `heavy-tenants.toml` on 24 homes had no late start in 5,294 requests. Six had no fault, and six had random pauses of agents of up to 2 s, of which the checker was not told.
+About 30 simulations of `assistants.toml` with both a stalling journal and pauses of routers had two late starts. Each was the third call of a keyed request, and fell into such stalls, unlike the two of the benchmark. The benchmark itself was not repeated.

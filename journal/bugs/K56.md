@@ -14,6 +14,6 @@
 
 **Fix:** None.
 
-**Test:** None: it needs a benchmark.
+**Test:** The expected failure `tests/simulator/test_speed_goals.py::test_long_prompts_start_within_800_ms` shows the main cause. The figure itself needs the fleet's benchmark.
 
 **Failed attempts:** [Partitions of the homes](../home-partitions.md) shortened the search, but not enough.

@@ -14,7 +14,7 @@
 
 **Fix:** None was needed in the test: 150 ms was already a strict expected failure, beside the enforced 300 ms.
 
-**Test:** `tests/simulator/test_overload.py::test_tenant_within_its_share_gets_a_busy_reply_within_the_target`. That passes with the higher limit. The goal of 150 ms has no expected failure, because only a benchmark measures it on real routers.
+**Test:** `tests/simulator/test_overload.py::test_tenant_within_its_share_gets_a_busy_reply_within_the_target` is the expected failure for one reply, and `tests/simulator/test_speed_goals.py::test_busy_replies_meet_their_target_as_an_overload_begins` that for the p99.
 
 **Cost:** None.
 
