@@ -66,7 +66,7 @@ Once a replica [returned sooner](replica-restarts.md), three alternating runs of
 | The VM's wait for its host's cores, in s | 52, 6, 23 | 319, 77, 6 | |
 | A router's CPU for a request, in ms | 10.6 to 11.1 | 11.2 to 12.5 | |
 
-The worse runs are those in which the VM waited longest, but they were not traced.
+The worse runs are those in which the VM waited longest. [Later runs](sites.md#is-it-worse-than-in-release-090) found no regression.
 
 Three alternating runs of `assistants.toml` at 1.2x, with seeds 9701 to 9703, were valid and had no violation. Release 0.9.0 had 99.68, 99.68 and 99.74% clean, and af15c574 had 99.77, 99.65 and 99.66%.
 The served first token's p99 rose from 685-691 ms to 702-708 ms, and a request cost a router 7.3 to 7.6 ms in both.

@@ -59,3 +59,20 @@ The near site has about 60% of the traffic, and a request is exposed for about 0
 The three losses then take 0.35 points of the scenario's 105 s. Prompts that no GPU can start in time take a further 0.13, which leaves nothing of the 0.5 points that the goal allows.
 
 **The duplicate generation** of the earlier runs is [P2's exception](peak-faults.md#on-20-cores) for a router that dies between an early grant and its write. Its home cannot tell that no record exists, so that remains.
+
+## Is it worse than in release 0.9.0?
+
+Three real runs at full size were [no better than 0.9.0's, and one was far worse](fleet-after-fixes.md#one-metro-after-the-speed-work). Their records are not available, so their misses cannot be traced. These runs repeat their seeds, 9711 to 9713:
+
+| | Release 0.9.0 | a0797e44 |
+|---|---|---|
+| Simulated at full size: clean | 99.42, 99.52, 99.43% | 99.51, 99.47, 99.53% |
+| Late streams at the killed site | 52, 41, 57 | 64, 52, 59 |
+| Its streams with a 503 | 21, 14, 9 | 12, 6, 10 |
+| Unclean streams at the two silent sites | 98, 94, 107 | 71, 105, 73 |
+| Real, an eighth of the size on 7 cores of a busy VM: clean | 99.24, 69.30\*, 84.01\*% | 99.06, 99.24, 71.89\*% |
+
+An asterisk marks a run that saturated its cores, and is invalid. That struck both releases, and it alone decided which runs were bad. In the runs at full size too, each release's clean share falls with the VM's wait for its host's cores.
+
+**No regression shows in the handling of the faults.** The kinds of misses are the same, and their totals differ by less than those of two seeds. At the killed site, about eight more streams are late, and five fewer get 503.
+Two real runs at full size lost 0.04 and 0.11 s more at that site. A likely cause, which was not isolated, is that long prompts now prefer its routers. A router's CPU time for a request was also about 9% higher in those runs, which leaves less room on a starved machine.

@@ -16,7 +16,7 @@ The second declared three of the five lost, after a fourth had lost its journal.
 
 **Cause:** A fleet of one metro has one copy of a claim until the archive has the request. In a larger fleet, a voter never regained the claims of its last ten minutes after it had lost its journal, so each such loss removed a copy for good.
 
-**Fix:** A recovered voter [fetches those claims](../idempotency-votes.md#a-voter-catches-up) from the other metros' logs. The load of the second run was then clean, although its faults depend on timing.
+**Fix:** A recovered voter [fetches those claims](../idempotency-votes.md#a-voter-catches-up) from the other metros' logs. The load of the second run was then clean, as were three new seeds with 2,126 keys. Their faults depend on timing.
 
 **Cost:** For two hours after a recovery, each other metro reads its own log once more, and the voter reads each of its keys once more. The job `claim_copies` is overdue meanwhile if another metro is down, or runs release 0.9.0.
 
