@@ -5,6 +5,7 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
+from hearthline.journal.requests import RequestJournal
 from hearthline.protocol.errors import RequestError
 from hearthline.router.api.responses.conversations import Conversation
 from hearthline.router.requests.attempt import Attempt
@@ -222,3 +223,25 @@ def test_reference_after_a_move_and_an_adoption_has_the_text_that_was_streamed(m
         assert await count_referenced_tokens(cluster, other, record) == received_count > 0
 
     cluster.scheduler.run(refer_after_adoption())
+
+
+@pytest.mark.parametrize("operation", ["cancel", "delete"])
+def test_home_is_paid_for_a_stream_that_is_stopped_during_its_adoption(monkeypatch, operation):
+    """K2402."""
+    cluster = create_cluster(links=Links(rtt_ms=300))
+    owner, other, _ = cluster.routers.values()
+    finalize_request, summaries = RequestJournal.finalize_request, []
+
+    def record_summary(journal, current, outcome, summary):
+        summaries.append(summary)
+        return finalize_request(journal, current, outcome, summary)
+
+    monkeypatch.setattr(RequestJournal, "finalize_request", record_summary)
+
+    async def stop_during_adoption():
+        record = await stream_until_fault(cluster, owner, owner.kill)
+        await make_call(cluster, record, operation, other.host.name)
+        return count_received_tokens(record)
+
+    received_count = cluster.scheduler.run(stop_during_adoption())
+    assert summaries[0].work.completion_tokens >= received_count > 0

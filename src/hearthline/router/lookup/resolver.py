@@ -515,9 +515,8 @@ class Resolver:
         if request.info.mode is Mode.BACKGROUND and not query.is_indirect:
             # Only a client that has the ID makes such a call.
             self.receipts.send_receipt(request.info, Receipt(), NO_KEY)
-        if query.operation is Operation.CANCEL:
-            await request.wait_for_replay()
         if query.operation in _CANCEL_OPERATIONS:
+            await request.wait_for_replay(keeps_text=query.operation is Operation.CANCEL)
             failure = failures.CONVERSATION_DELETED if query.is_indirect else failures.CANCELLED
             request.handle_event(events.Failed(failure))
         stream = Stream(query.cursor, sink) if query.cursor and sink else None

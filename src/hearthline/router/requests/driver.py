@@ -36,6 +36,7 @@ from hearthline.router.requests.state import Phase, RequestState
 from hearthline.router.requests.token_estimates import estimate_billed_tokens
 
 _REPLAY_POLL_INTERVAL_S = 0.02
+_UNKEPT_REPLAY_TIMEOUT_S = 1.0
 _MIN_RATE_SAMPLE_S = 1.0
 _MAX_RETAINED_TOKEN_BYTES = 400
 """A completion with more for each token waits for no reader, since it would fill its node."""
@@ -118,14 +119,18 @@ class OwnedRequest:
         if self.state.policy.is_id_disclosed or not is_indirect:
             self.handle_event(events.ClientSeen())
 
-    async def wait_for_replay(self) -> None:
-        """After an adoption, wait for the text that an earlier owner may have streamed."""
+    async def wait_for_replay(self, *, keeps_text: bool = True) -> None:
+        """After an adoption, wait for the text that an earlier owner may have streamed.
+
+        The home's pay is counted from that text, and a later turn can refer to it if it is kept.
+        """
         attempts, get_time = self._attempts, self._dependencies.runtime.get_time
+        is_needed = keeps_text and self.context.work.conversation_state
+        timeout_at = math.inf if is_needed else get_time() + _UNKEPT_REPLAY_TIMEOUT_S
         while (
             self.state.may_get_replay
-            and self.context.work.conversation_state
             and (not attempts.current or attempts.current.awaits_replay)
-            and get_time() < attempts.replay_timeout_at
+            and get_time() < min(timeout_at, attempts.replay_timeout_at)
         ):
             await asyncio.sleep(_REPLAY_POLL_INTERVAL_S)
 
