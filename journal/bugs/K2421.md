@@ -4,7 +4,7 @@
 
 **Rank:** 2
 
-**Issue:** With `truncation: "auto"`, a router that has served no image of the tenant, or larger ones, assumes at least 857 tokens for each, and can drop history that fits
+**Issue:** With `truncation: "auto"`, a router assumes at least 857 tokens for each image until it has served such a request of the tenant with images as large, and can drop history that fits
 
 **Workaround:** Omit `truncation` while the history fits
 
@@ -14,10 +14,10 @@
 
 **Cause:** The fix of [K2123](K2123.md) learned only sizes above the default, and another check counted 600 tokens for each image.
 
-**Fix:** A router learns smaller sizes too, as far as a usage proves them beside the uncertain count of its text.
+**Fix:** The usage of a request with `truncation` bounds the tokens of its smallest image. A router applies that bound to prompts whose images have no more pixels.
 
 **Test:** `tests/api/test_prompt_sizes.py::test_truncation_keeps_small_images_that_fit`, whose second case shows the open part
 
-**Cost:** After small images, the first long history with larger ones can get `context_length_exceeded`.
+**Failed attempts:** One learned size for all of a tenant's images caused [K2511](K2511.md).
 
 **Why it remains:** Only an engine can count an image. Any default is too high for one model or too low for another, as the attempts of [K2123](K2123.md) show.

@@ -1,9 +1,11 @@
 """Token counts and truncation, with a tokenizer that has one token for each word."""
 
 import asyncio
+import base64
 import itertools
 import json
 import random
+import struct
 from unittest.mock import Mock
 
 import openai
@@ -12,6 +14,7 @@ from tokenizers import Tokenizer, models, pre_tokenizers
 
 from hearthline.protocol.control_tokens import ESCAPE
 from hearthline.protocol.errors import Failure
+from hearthline.protocol.image_sizes import list_pixel_counts
 from hearthline.registry.models import Model
 from hearthline.router.api.responses.prompt_sizes import list_start_indexes, select_messages
 from hearthline.router.requests.token_counter import TokenCounter
@@ -258,6 +261,34 @@ async def test_truncation_allows_for_large_images(sdk, service, catalogue, evide
     assert context_tokens / 4 < image_count * image_tokens < context_tokens
 
 
+def build_image_turn(side):
+    header = b"\x89PNG\r\n\x1a\n\0\0\0\rIHDR" + struct.pack(">II", side, side)
+    image = IMAGE | {"image_url": f"data:image/png;base64,{base64.b64encode(header).decode()}"}
+    return [{"role": "user", "content": [image]}, {"role": "assistant", "content": "It is dark."}]
+
+
+@pytest.mark.parametrize("seed", range(5))
+async def test_images_of_mixed_sizes_below_the_default_never_overflow(
+    sdk, service, catalogue, monkeypatch, seed
+):
+    """K2511. The engine has a token for each 28 by 28 pixels."""
+    catalogue.set_entries({MODEL: Model(context_tokens=8192)})
+    rng, submit = random.Random(seed), service.submit
+
+    async def submit_to_engine(submission):
+        messages = json.loads(submission.prompt.body)["messages"]
+        prompt_tokens = sum(list_pixel_counts(messages, 100)) // 28**2 + 4 * len(messages)
+        monkeypatch.setitem(USAGE, "prompt_tokens", prompt_tokens)
+        return await submit(submission)
+
+    service.submit = submit_to_engine
+    for _ in range(20):
+        sides = rng.choices(rng.sample([64, 64, 128, 400, 760], 2), k=rng.choice([1, 1, 40]))
+        items = [item for side in sides for item in build_image_turn(side)]
+        await send_truncated(sdk, service, items[:-1])
+        assert USAGE["prompt_tokens"] < 8192
+
+
 @pytest.mark.parametrize(
     "has_evidence",
     [True, pytest.param(False, marks=expect_failure("K2421: no engine has counted such an image"))],
@@ -266,7 +297,7 @@ async def test_truncation_keeps_small_images_that_fit(
     sdk, service, catalogue, monkeypatch, has_evidence
 ):
     catalogue.set_entries({MODEL: Model(context_tokens=8192)})
-    turn = [{"role": "user", "content": [IMAGE]}, {"role": "assistant", "content": "It is dark."}]
+    turn = build_image_turn(64)
     if has_evidence:
         monkeypatch.setitem(USAGE, "prompt_tokens", 30)
         await send_truncated(sdk, service, turn[:1])

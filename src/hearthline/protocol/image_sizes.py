@@ -7,6 +7,7 @@ from collections.abc import Iterator
 from string import ascii_letters, digits
 from typing import Any
 
+from hearthline.protocol.errors import RequestError
 from hearthline.protocol.validation import create_invalid_request_error
 
 MAX_PIXEL_COUNT = 1 << 26
@@ -36,6 +37,22 @@ def check_image_sizes(request: dict[str, Any], max_url_length: int | None = None
         raise create_invalid_request_error(
             f"the images have {pixel_count} pixels, expected at most {MAX_PIXEL_COUNT}"
         )
+
+
+def list_pixel_counts(messages: list[dict[str, Any]], max_url_length: int) -> list[int]:
+    """Return the pixels of each part that is not text, or 0 unless it is an image of known size."""
+    counts = []
+    for message in messages:
+        for part in message["content"] if isinstance(message.get("content"), list) else ():
+            match part:
+                case {"image_url": {"url": str(url)}}:
+                    try:
+                        counts.append(abs(math.prod(read_image_size(url[:max_url_length]))))
+                    except RequestError:
+                        counts.append(0)
+                case {"type": kind} if kind not in ("text", "refusal"):
+                    counts.append(0)
+    return counts
 
 
 def read_image_size(url: str) -> tuple[int, ...]:

@@ -20,7 +20,7 @@ from hearthline.router.catalogue import Catalogue
 from hearthline.router.placement.prompts import build_prompt
 from hearthline.router.requests.interfaces import RequestService, Submission
 
-_IMAGE_HEADER_LENGTH = 4096
+IMAGE_HEADER_LENGTH = 4096
 """How much of an image's URL is decoded. The agent checks it all, after the acknowledgement."""
 _MAX_PROMPT_BYTES = 4 * inputs.MAX_BODY_BYTES
 _MAX_STORED_INPUT_BYTES = 3 * inputs.MAX_BODY_BYTES // 2
@@ -123,7 +123,7 @@ class SubmissionBuilder:
         model = self._catalogue.get_model(name)
         engine_request = build_engine_request(parsed.chat_fields, model)
         engine_request["model"] = name
-        check_image_sizes(engine_request, _IMAGE_HEADER_LENGTH)
+        check_image_sizes(engine_request, IMAGE_HEADER_LENGTH)
         if is_prewarm := parsed.options.is_prewarm:
             limit_to_prefill(engine_request)
         body, defaults = msgspec.json.encode(engine_request), msgspec.structs.asdict(model.sampling)

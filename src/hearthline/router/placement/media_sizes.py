@@ -1,6 +1,7 @@
 """The tokens of a tenant's images and clips, which only an engine can count."""
 
 import math
+from typing import NamedTuple, TypeVar
 
 from hearthline.journal.records import Prompt, Work
 from hearthline.router.placement.prompts import MEDIA_TOKENS
@@ -18,19 +19,46 @@ _DECAY_FACTOR = 0.9
 _MAX_ENTRY_COUNT = 10_000
 
 
+_Size = TypeVar("_Size")
+
+
+class _SmallSize(NamedTuple):
+    """No image of up to `pixel_count` pixels has more than `token_count` tokens."""
+
+    pixel_count: int
+    token_count: float
+
+
 class MediaSizes:
     """The sizes that this router's requests have shown, by tenant and model."""
 
     def __init__(self) -> None:
         self._token_counts: dict[tuple[str, str], float] = {}
+        """The sizes above the default."""
+        self._small_sizes: dict[tuple[str, str], _SmallSize] = {}
 
-    def estimate_max_tokens(self, tenant: str, model: str, prompt: Prompt) -> int:
+    def estimate_max_tokens(
+        self, tenant: str, model: str, prompt: Prompt, max_pixel_count: float = math.inf
+    ) -> int:
         """Return the most tokens that `prompt` is likely to have, without its template's."""
         media_tokens = self._token_counts.get((tenant, model), _DEFAULT_TOKENS)
-        return math.ceil(
-            count_text_tokens(prompt) / _MIN_ESTIMATE_RATIO
-            + media_tokens * prompt.features.media_count
+        small = self._small_sizes.get((tenant, model))
+        if small and max_pixel_count <= small.pixel_count:
+            media_tokens = small.token_count
+        text_tokens = count_text_tokens(prompt) / _MIN_ESTIMATE_RATIO
+        return math.ceil(text_tokens + media_tokens * prompt.features.media_count)
+
+    def record_small_images(self, work: Work, prompt_tokens: int, min_pixel_count: int) -> None:
+        """Learn from a prompt whose media are images of at least `min_pixel_count` pixels."""
+        key, prompt = (work.info.tenant, work.info.model), work.prompt
+        media_tokens = prompt_tokens - count_text_tokens(prompt) / MAX_ESTIMATE_RATIO
+        size = _SmallSize(
+            min_pixel_count, _SAFETY_FACTOR * media_tokens / prompt.features.media_count
         )
+        if 0 < size.token_count < _DEFAULT_TOKENS:
+            sizes = size, self._small_sizes.pop(key, size)
+            best = max(sizes, key=lambda each: (each.pixel_count, -each.token_count))
+            _add_entry(self._small_sizes, key, best)
 
     def record_count(self, work: Work, prompt_tokens: int) -> None:
         self._record_sample(work, prompt_tokens, _SAFETY_FACTOR)
@@ -38,6 +66,7 @@ class MediaSizes:
     def record_overflow(self, work: Work, context_tokens: int) -> None:
         """Raise the size if the estimate had fitted the context that an engine found too small."""
         info = work.info
+        self._small_sizes.pop((info.tenant, info.model), None)
         if self.estimate_max_tokens(info.tenant, info.model, work.prompt) <= context_tokens:
             self._record_sample(work, context_tokens, _OVERFLOW_FACTOR)
 
@@ -45,18 +74,17 @@ class MediaSizes:
         if not (media_count := work.prompt.features.media_count):
             return
         key, counts = (work.info.tenant, work.info.model), self._token_counts
-        min_count, max_count = (
-            factor * (prompt_tokens - count_text_tokens(work.prompt) / ratio) / media_count
-            for ratio in (_MIN_ESTIMATE_RATIO, MAX_ESTIMATE_RATIO)
-        )
-        # The text's count is uncertain, so the size changes only as far as the sample proves.
-        earlier = counts.pop(key, 0.0)
-        floor = max(1.0, min(max_count, earlier or _DEFAULT_TOKENS, _DEFAULT_TOKENS))
-        token_count = min(max(min_count, floor, _DECAY_FACTOR * earlier), _MAX_TOKENS)
-        if token_count != _DEFAULT_TOKENS:
-            counts[key] = token_count
-            if len(counts) > _MAX_ENTRY_COUNT:
-                del counts[next(iter(counts))]
+        text_tokens = count_text_tokens(work.prompt) / _MIN_ESTIMATE_RATIO
+        sample = factor * (prompt_tokens - text_tokens) / media_count
+        token_count = min(max(sample, _DECAY_FACTOR * counts.pop(key, 0.0)), _MAX_TOKENS)
+        if token_count > _DEFAULT_TOKENS:
+            _add_entry(counts, key, token_count)
+
+
+def _add_entry(sizes: dict[tuple[str, str], _Size], key: tuple[str, str], size: _Size) -> None:
+    sizes[key] = size
+    if len(sizes) > _MAX_ENTRY_COUNT:
+        del sizes[next(iter(sizes))]
 
 
 def count_text_tokens(prompt: Prompt) -> int:

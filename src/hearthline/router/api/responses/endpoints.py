@@ -37,7 +37,7 @@ from hearthline.router.api.parsing import ParsedRequest
 from hearthline.router.api.response import Response
 from hearthline.router.api.responses.conversations import Conversation
 from hearthline.router.api.responses.input_list import ListQuery, render_input_page
-from hearthline.router.api.responses.prompt_sizes import PromptSizes
+from hearthline.router.api.responses.prompt_sizes import PromptSizes, measure_images
 from hearthline.router.api.responses.rendering import (
     ResponsesRenderer,
     find_conversation_id,
@@ -229,7 +229,8 @@ class ResponsesEndpoints(Endpoints):
         if kept_messages and not isinstance(result, Refusal):
             prompt = result[0].prompt
             if prompt.features.media_count:
-                request.truncated_prompt = replace(prompt, body=b"", prefixes=[])
+                min_pixel_count, _ = call.run_parser(lambda: measure_images(kept_messages))
+                request.truncated_prompt = replace(prompt, body=b"", prefixes=[]), min_pixel_count
         if own_input.has_reads and not isinstance(result, Refusal):
             submission, is_streaming = result
             if listed_turn:
@@ -264,7 +265,7 @@ class ResponsesEndpoints(Endpoints):
                 failure = failures.ROUTER_STALLED
                 raise failures.create_client_error(failure, self._runtime.add_jitter)
             prompt = request.truncated_prompt
-            has_overflowed = prompt and self._prompt_sizes.record_outcome(prompt, outcome)
+            has_overflowed = prompt and self._prompt_sizes.record_outcome(*prompt, outcome)
             if response and has_overflowed and not outcome.info.idempotency_hash:
                 response.headers["x-should-retry"] = "true"
         return (

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import itertools
+import math
 from collections.abc import Iterator
 
 import msgspec
@@ -10,12 +11,14 @@ import msgspec
 from hearthline.journal.records import Outcome, Prompt, Work
 from hearthline.protocol.capabilities import extract_features
 from hearthline.protocol.errors import RequestError
+from hearthline.protocol.image_sizes import list_pixel_counts
 from hearthline.protocol.validation import create_unsupported_error
 from hearthline.registry.models import Model
 from hearthline.router.api.calls import Call
 from hearthline.router.api.errors import TOKENIZER_UNAVAILABLE
 from hearthline.router.api.parsing import ParsedRequest, build_engine_request
 from hearthline.router.api.responses.tools import JsonObject
+from hearthline.router.api.submissions import IMAGE_HEADER_LENGTH
 from hearthline.router.catalogue import Catalogue
 from hearthline.router.placement.media_sizes import MAX_ESTIMATE_RATIO, count_text_tokens
 from hearthline.router.placement.prompts import MEDIA_TOKENS, build_prompt, estimate_text_tokens
@@ -78,7 +81,7 @@ class PromptSizes:
                 low = middle + 1
         fields["messages"] = select_messages(messages, starts[low])
 
-    def record_outcome(self, prompt: Prompt, outcome: Outcome) -> bool:
+    def record_outcome(self, prompt: Prompt, min_pixel_count: int, outcome: Outcome) -> bool:
         """Learn the size of the media of a truncated `prompt`, which another metro may have run.
 
         Return whether it has overflowed, after which the next truncation drops more.
@@ -87,6 +90,8 @@ class PromptSizes:
         if outcome.usage:
             prompt_tokens = msgspec.json.decode(outcome.usage).get("prompt_tokens", 0)
             sizes.record_count(Work(info, prompt), prompt_tokens)
+            if min_pixel_count:
+                sizes.record_small_images(Work(info, prompt), prompt_tokens, min_pixel_count)
         if not (outcome.failure and outcome.failure.code == "context_length_exceeded"):
             return False
         with contextlib.suppress(RequestError):  # The model may have been removed.
@@ -110,9 +115,17 @@ class PromptSizes:
         count = await _count_prompt(self._truncation_counter, call, model, request)
         if isinstance(count, str):
             name = self._catalogue.resolve_alias(request["model"])
-            count = self._catalogue.media_sizes.estimate_max_tokens(call.tenant, name, prompt)
+            _, max_pixel_count = call.run_parser(lambda: measure_images(request["messages"]))
+            sizes = self._catalogue.media_sizes
+            count = sizes.estimate_max_tokens(call.tenant, name, prompt, max_pixel_count)
             count += marker_tokens
         return count <= limit
+
+
+def measure_images(messages: list[JsonObject]) -> tuple[int, float]:
+    """Return the least and the most pixels that a part of the media can have."""
+    counts = list_pixel_counts(messages, IMAGE_HEADER_LENGTH)
+    return (min(counts), max(counts)) if counts and all(counts) else (0, math.inf)
 
 
 def list_start_indexes(messages: list[JsonObject], step_tokens: float) -> Iterator[int]:
