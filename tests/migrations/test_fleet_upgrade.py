@@ -1,4 +1,4 @@
-"""A generated fleet of release 0.8.0 is upgraded one metro at a time. Its homes are not."""
+"""A generated fleet of an earlier release is upgraded by docs/upgrading.md. Its homes are not."""
 
 import contextlib
 import itertools
@@ -81,8 +81,13 @@ class Customer:
             future.result()
 
 
-def get_url(fleet, metro):
-    return f"http://{HOST}:{fleet.machines[metro]['ports']['router_api']}/v1"
+def get_url(fleet, metro, router_index=0):
+    return f"http://{HOST}:{fleet.machines[metro]['ports']['router_api'] + router_index}/v1"
+
+
+def is_router_ready(fleet, metro, router_index):
+    with contextlib.suppress(OSError):
+        return call_url(get_url(fleet, metro, router_index).replace("/v1", "/readyz"))[0] == 200
 
 
 def has_succeeded(run_command, *arguments):
@@ -90,11 +95,11 @@ def has_succeeded(run_command, *arguments):
         return run_command(*arguments)
 
 
-def start_old_fleet(fleet, metros, machine_count=1):
-    """Each machine has a router and a replica. Clients call each metro's first machine."""
-    fleet.program, fleet.machines, fleet.table["metros"] = extract_release("0.8.0"), {}, []
+def start_old_fleet(fleet, metros, machine_count=1, router_count=1, release="0.8.0"):
+    """Each machine has routers and a replica. Clients call each metro's first machine."""
+    fleet.program, fleet.machines, fleet.table["metros"] = extract_release(release), {}, []
     for metro in metros:
-        keys = {"router_count": 1, "is_replica": True, "enrols_homes": True}
+        keys = {"router_count": router_count, "is_replica": True, "enrols_homes": True}
         machines = [fleet.build_machine(f"{metro}{i}", **keys) for i in range(machine_count)]
         fleet.table["metros"].append({"name": metro, "weight": 1, "machines": machines})
         fleet.machines[metro] = machines[0]
@@ -188,6 +193,33 @@ def test_each_metro_serves_while_the_other_is_upgraded(tmp_path):
             usage = client.responses.create(**request).usage
             assert usage.input_tokens > first_turn.usage.total_tokens
         check_history(fleet, customer)
+
+
+def test_metro_of_0_9_0_serves_through_an_upgrade_and_a_rollback(tmp_path):
+    (metro,) = metros = METROS[:1]
+    with GeneratedFleet(tmp_path) as fleet:
+        api_key = start_old_fleet(fleet, metros, router_count=2, release="0.9.0")
+        customer = Customer(fleet, api_key)
+        client, conversation_ids, file_ids = customer.clients[metro], [], []
+        wait_until(lambda: customer.is_served_by(metro, metro))
+        for step, program in enumerate((HEARTHLINE, fleet.program)):
+            customer.stream_chat(metro, f"key-{step}")
+            conversation_ids.append(client.conversations.create().id)
+            client.responses.create(**build_response_request(conversation=conversation_ids[-1]))
+            file_ids.append(client.files.create(file=("a.jsonl", b"{}\n"), purpose="batch").id)
+            fleet.program = program
+            fleet.generate_files()
+            restart_units(fleet, f"{metro}/{metro}0", "journal")
+            for index in range(2):
+                client.base_url = get_url(fleet, metro, 1 - index)
+                wait_until(lambda: customer.is_served_by(metro, metro))
+                with customer.stream_continuously(metro):
+                    restart_units(fleet, f"{metro}/{metro}0", f"router@{index}")
+                    wait_until(lambda index=index: is_router_ready(fleet, metro, index))
+            check_history(fleet, customer)
+            for conversation_id, file_id in zip(conversation_ids, file_ids, strict=True):
+                assert len(client.conversations.items.list(conversation_id).data) == 2
+                assert client.files.content(file_id).content == b"{}\n"
 
 
 def test_migration_waits_until_every_replica_is_upgraded(tmp_path):
