@@ -14,6 +14,8 @@ from hearthline.registry.changes import DeleteTenant
 from hearthline.registry.key_proofs import NO_KEY
 from hearthline.registry.state import CURRENT
 from hearthline.router.api.conversations import document, turn_linker
+from hearthline.router.api.conversations.new_turn import NewTurn
+from hearthline.router.lookup.resolver import Resolver
 from hearthline.router.lookup.turns import TurnLookup
 from hearthline.router.requests.interfaces import TurnCall, TurnStep
 from hearthline.storage_errors import OutageError
@@ -404,6 +406,32 @@ def test_delete_erases_the_archived_text_of_a_metro_that_never_returns():
         client.set_lost_metros(METRO)
         check_setup(await client.call("DELETE", client.path) == 200, "the delete to succeed")
         await client.fleet.wait_for_erasure(SECRET, 60)
+
+    client.run(run_steps)
+
+
+@pytest.mark.parametrize("router_id", [ENTRY_ROUTER, *METRO_ROUTERS])
+@pytest.mark.parametrize("is_old", [False, True])
+def test_repeat_through_release_0_9_0_ends_the_hold_of_a_keyed_turn(monkeypatch, router_id, is_old):
+    """K2403. The first call hangs before it lists the turn. No repeat sends `RELEASE`."""
+    client, answer_query = Client(), Resolver._query_owned_request
+
+    async def answer_old_query(resolver, request, query, sink):
+        return await answer_query(resolver, request, replace(query, keeps_hold=False), sink)
+
+    async def run_steps():
+        body = build_turn(client.conversation_id, SECRET, background=True)
+        with mock.patch.object(NewTurn, "begin_turn", lambda *_: asyncio.sleep(600)):
+            asyncio.ensure_future(client.create_turn(key="key", background=True))  # noqa: RUF006
+            await asyncio.sleep(2)
+        monkeypatch.setattr(NewTurn, "_release_request", mock.AsyncMock())
+        if is_old:
+            monkeypatch.setattr(Resolver, "_query_owned_request", answer_old_query)
+        call = client.fleet.call_until_success
+        response_id = (await call(router_id, "POST", "responses", body, key="key"))["id"]
+        response = await call(router_id, "GET", f"responses/{response_id}?wait=60")
+        assert (response["status"] != "failed") == is_old
+        assert await client.list_texts() == (TURN if is_old else [])
 
     client.run(run_steps)
 

@@ -67,7 +67,9 @@ class RequestReader:
         except StorageError:
             raise RequestError(failures.ARCHIVE_UNAVAILABLE) from None
         if query.operation is Operation.CHECK_CLAIM:
-            query = Query(Operation.DESCRIBE, query.tenant, query.request_id)
+            query = Query(
+                Operation.DESCRIBE, query.tenant, query.request_id, keeps_hold=query.keeps_hold
+            )
             return _redact_answer(await self._resolver.answer_peer(query, sink, peer_metro))
         call = query.turn_call
         if call and query.key == NO_KEY:
@@ -122,7 +124,13 @@ class RequestReader:
     ) -> RequestInfo | Outcome:
         operation = Operation.POLL if is_poll else Operation.DESCRIBE
         query = Query(
-            operation, tenant, request_id, cursor, key=key, is_continuation=is_continuation
+            operation,
+            tenant,
+            request_id,
+            cursor,
+            key=key,
+            is_continuation=is_continuation,
+            keeps_hold=True,
         )
         answer = await self._resolver.resolve_query(query)
         if cursor and answer.outcome:
@@ -159,9 +167,11 @@ class RequestReader:
                     raise
             await asyncio.sleep(self._runtime.add_jitter(_RETRY_DELAY_S))
 
-    async def check_claim(self, tenant: str, request_id: str) -> RequestInfo | Outcome:
+    async def check_claim(
+        self, tenant: str, request_id: str, *, keeps_hold: bool
+    ) -> RequestInfo | Outcome:
         """Act as `describe`, for a router that only got a proof. See `Operation.CHECK_CLAIM`."""
-        query = Query(Operation.CHECK_CLAIM, tenant, request_id)
+        query = Query(Operation.CHECK_CLAIM, tenant, request_id, keeps_hold=keeps_hold)
         answer = await self._resolver.resolve_query(query)
         return answer.outcome or answer.info
 

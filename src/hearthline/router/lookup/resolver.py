@@ -506,6 +506,10 @@ class Resolver:
             await request.release()
             return Answer(request.info, None)
         request.register_client(is_indirect=query.is_indirect)
+        may_be_repeat = query.operation in (Operation.DESCRIBE, Operation.CHECK_CLAIM)
+        is_held_turn = request.state.record.is_held and request.state.policy.is_keyed
+        if may_be_repeat and is_held_turn and not query.keeps_hold:
+            await request.release()
         if query.operation is Operation.READ_OUTPUT:
             return Answer(request.info, None, await request.read_output())
         if query.operation not in _READ_OPERATIONS + _CANCEL_OPERATIONS:

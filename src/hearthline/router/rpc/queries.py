@@ -69,6 +69,8 @@ class Query(msgspec.Struct):
     """Whether the query has its ID from a conversation, and so shows no client that knows it."""
     turn_call: TurnCall | None = None
     """Replaces `operation`, which is then the nearest one that release 0.9.0 knows."""
+    keeps_hold: bool = False
+    """Whether a repeat's caller sends `RELEASE` itself, which release 0.9.0 omits for a key."""
 
 
 class Answer(msgspec.Struct, frozen=True):

@@ -141,7 +141,9 @@ class Repeats:
             if await self._reader.is_lost_with_metro(claim.request_id):
                 raise RequestError(failures.EXPIRED)
             if submission.is_forwarded:  # Its proof is valid only from the metro that it entered.
-                state = await self._reader.check_claim(tenant, claim.request_id)
+                state = await self._reader.check_claim(
+                    tenant, claim.request_id, keeps_hold=submission.names_conversation
+                )
             else:
                 state = await self._reader.describe(tenant, claim.request_id, key=submission.key)
         except RequestError as error:
