@@ -15,12 +15,15 @@ from hearthline.archive.segments import plan_segments
 from hearthline.journal.archiver import JOURNAL_RETENTION_S
 from hearthline.journal.queue import TEXT_RETENTION_S
 from hearthline.objects.interface import ObjectStoreUnavailableError
+from hearthline.objects.sqlite import SqliteObjectStore
+from hearthline.router.batches import ids
+from hearthline.router.batches.cleaner import BatchCleaner
 from hearthline.store import keys
 from hearthline.store.interface import Transaction
 from hearthline.store.values import encode_value
 from hearthline.testbed.simulator.objects import MemoryObjectStore
 from tests.support.archive_metro import TOKEN_COUNT, Client, Metro
-from tests.support.erasure_load import measure_erasure, measure_file_erasure
+from tests.support.erasure_load import ClockedStore, measure_erasure, measure_file_erasure
 from tests.support.records import RETENTION, build_id
 
 
@@ -62,6 +65,35 @@ def test_erasure_keeps_up_with_300_deletes_a_second_although_replies_are_lost():
 def test_erasure_of_many_files_precedes_the_cleaners_other_checks(is_expiry, max_delay_s):
     """K2231."""
     assert max(measure_file_erasure(3000, 0.02, is_expiry=is_expiry)) < max_delay_s
+
+
+@pytest.mark.parametrize(("job", "max_count"), [("files", 3), ("outcomes", 16)])
+async def test_jobs_queue_few_deletes_ahead_of_the_embedded_stores_writes(tmp_path, job, max_count):
+    """K2525."""
+    open_paths, open_counts = set(), []
+
+    class CountingStore(SqliteObjectStore):
+        async def delete_object(self, path):
+            open_paths.add(path)
+            open_counts.append(len(open_paths))
+            await asyncio.sleep(0.05)
+            await super().delete_object(path)
+            open_paths.remove(path)
+
+    async def is_in_journal(_):
+        return False
+
+    store = ClockedStore(objects := CountingStore(tmp_path / "objects.db"))
+    for index in range(40):
+        await store.create_check("acme", f"{index:0{ids.BATCH_KEY_LENGTH}x}", 0)
+        await request_erasure(objects, build_id(index))
+    if job == "files":
+        await BatchCleaner(store, has_serial_writes=objects.has_serial_writes).run_checks()
+    else:
+        archive = Archive(objects, "denver")
+        await janitor.erase_deleted_outcomes(archive, "denver", math.inf, is_in_journal)
+    await objects.close()
+    assert len(open_counts) >= 40 and max(open_counts) <= max_count
 
 
 def test_data_of_20000_expired_files_is_erased_within_a_minute():

@@ -90,7 +90,7 @@ def measure_erasure(rate, duration_s, loss_probability):
         return runner.run(run())
 
 
-class _ClockedStore(BatchStore):
+class ClockedStore(BatchStore):
     def __init__(self, objects):
         super().__init__(objects, None, JournalState())
         self._archive_name = "denver"
@@ -108,7 +108,7 @@ def measure_file_erasure(file_count, loss_probability, *, is_expiry):
 
     async def run():
         loop, direct_objects = asyncio.get_running_loop(), MemoryObjectStore()
-        direct_store, expires_s = _ClockedStore(direct_objects), 1 if is_expiry else MAX_RETENTION_S
+        direct_store, expires_s = ClockedStore(direct_objects), 1 if is_expiry else MAX_RETENTION_S
         data_keys = [f"{index:016x}{ids.FileKind.INPUT}" for index in range(file_count)]
         file_keys = [ids.format_file_key(0, each, 6) for each in data_keys]
         for data_key, file_key in zip(data_keys, file_keys, strict=True):
@@ -118,7 +118,7 @@ def measure_file_erasure(file_count, loss_probability, *, is_expiry):
         # Other routers than the one with the job take the deletes.
         client_objects = _LossyStore(direct_objects.database, loss_probability)
         client_objects.finished_at = objects.finished_at
-        operations = Operations(_ClockedStore(client_objects), None, None, BatchLimits(1), id, dict)
+        operations = Operations(ClockedStore(client_objects), None, None, BatchLimits(1), id, dict)
         due_at = dict.fromkeys(data_keys, 1.0) if is_expiry else {}
 
         async def delete_file(file_key):
@@ -127,7 +127,7 @@ def measure_file_erasure(file_count, loss_probability, *, is_expiry):
 
         runner = JobRunner(loop.time, lambda delay_s: delay_s, lambda: True)
         paced_objects = pace_cleaner(objects, CpuPacer(LoopLag(), loop.time))
-        job = asyncio.create_task(BatchCleaner(_ClockedStore(paced_objects)).run(runner))
+        job = asyncio.create_task(BatchCleaner(ClockedStore(paced_objects)).run(runner))
         failed_keys = await process_items(
             () if is_expiry else file_keys, delete_file, concurrency=256
         )

@@ -21,6 +21,7 @@ _SMALL_CALL_CONCURRENCY = 96
 
 Many more at once would fill the router's core.
 """
+_SERIAL_WRITE_CONCURRENCY = 16
 _SEGMENT_CONCURRENCY = 24
 _MAX_TRY_COUNT = 3
 _LOOKUP_INTERVAL_MS = 5000
@@ -104,6 +105,9 @@ async def _erase_requests(
         await markers.create_marker(objects, request_id)
 
     run_step = functools.partial(process_items, max_try_count=_MAX_TRY_COUNT)
+    write_count = (
+        _SERIAL_WRITE_CONCURRENCY if objects.has_serial_writes else _SMALL_CALL_CONCURRENCY
+    )
     # An outcome leaves the journal only after it is indexed, so the journal is read first.
     await run_step(old_ids, check_journal)
     await run_step(groups, search_index, concurrency=_SEGMENT_CONCURRENCY)
@@ -112,7 +116,7 @@ async def _erase_requests(
     for request_id in await run_step(
         [each for each in locations if each not in marked_ids],
         ensure_marker,
-        concurrency=_SMALL_CALL_CONCURRENCY,
+        concurrency=write_count,
     ):
         del locations[request_id]
     segments: dict[str, dict[str, Location]] = {}
@@ -129,5 +133,5 @@ async def _erase_requests(
     await run_step(
         locations,
         lambda each: markers.finish_erasure(objects, each),
-        concurrency=_SMALL_CALL_CONCURRENCY,
+        concurrency=write_count,
     )

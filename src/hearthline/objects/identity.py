@@ -68,6 +68,7 @@ class VerifiedObjectStore(ObjectStore):
         self.problem = ""
         """Set while the store answers, but is not the journal's."""
         self.failure_count = 0
+        self.has_serial_writes = objects.has_serial_writes
         self._objects = objects
         self._journal = journal
         self._runtime = runtime

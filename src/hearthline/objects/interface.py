@@ -41,6 +41,9 @@ class ObjectStore(abc.ABC):
     Each method but `close` may raise `ObjectStoreUnavailableError`.
     """
 
+    has_serial_writes = False
+    """Whether writes run one at a time, so that each of a job's open writes delays every other."""
+
     async def create_object(self, path: str, data: bytes) -> bool:
         """Write `path` unless it exists. Return whether it holds `data` afterwards.
 

@@ -58,6 +58,8 @@ class SqliteObjectStore(ObjectStore):
     Reads have their own threads, so that they never wait for another process's write lock.
     """
 
+    has_serial_writes = True
+
     def __init__(self, path: Path) -> None:
         try:
             path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)

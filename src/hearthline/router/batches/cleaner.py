@@ -21,8 +21,8 @@ _STORED_DATA_TIMEOUT_S = 35.0
 """One pass covers a tenant's 20,000 files, because a second would repeat all their listings."""
 _MIN_OTHER_CHECKS_TIMEOUT_S = 1.0
 _CONCURRENCY = 192
-_VIEW_CONCURRENCY = _CONCURRENCY // 3
-"""A view makes three listings at once."""
+_SERIAL_WRITE_CONCURRENCY = 3
+_LISTINGS_PER_VIEW = 3
 _MAX_TRY_COUNT = 5
 _MAX_LISTED_CHECK_COUNT = 100_000
 _FIRST_RECHECK_S = 30.0
@@ -49,8 +49,9 @@ def pace_cleaner(objects: ObjectStore, pacer: CpuPacer) -> ObjectStore:
 
 
 class BatchCleaner:
-    def __init__(self, store: BatchStore) -> None:
+    def __init__(self, store: BatchStore, *, has_serial_writes: bool = False) -> None:
         self._store = store
+        self._concurrency = _SERIAL_WRITE_CONCURRENCY if has_serial_writes else _CONCURRENCY
 
     async def run(self, jobs: JobRunner) -> None:
         await jobs.run_job("file_cleanup", self.run_checks, _INTERVAL_S)
@@ -70,9 +71,8 @@ class BatchCleaner:
 
         run_items = functools.partial(process_items, max_try_count=_MAX_TRY_COUNT)
         tenants = dict.fromkeys(each.tenant for each in checks)
-        await run_items(
-            tenants, read_view, concurrency=_VIEW_CONCURRENCY, timeout_s=_PASS_TIMEOUT_S
-        )
+        view_count = _CONCURRENCY // _LISTINGS_PER_VIEW
+        await run_items(tenants, read_view, concurrency=view_count, timeout_s=_PASS_TIMEOUT_S)
         data_checks, other_checks, started_at = list[Check](), list[Check](), get_time()
         for check in checks:
             if view := views.get(check.tenant):
@@ -80,7 +80,7 @@ class BatchCleaner:
                 (data_checks if is_stored else other_checks).append(check)
         data_checks.sort(key=lambda each: each.key not in views[each.tenant].file_keys)
         run_items = functools.partial(
-            run_items, get_tenant=lambda each: each.tenant, concurrency=_CONCURRENCY
+            run_items, get_tenant=lambda each: each.tenant, concurrency=self._concurrency
         )
         await run_items(data_checks, run_check, timeout_s=_STORED_DATA_TIMEOUT_S)
         await self._erase_removed_files(views)
@@ -104,7 +104,9 @@ class BatchCleaner:
 
         run_items = functools.partial(process_items, max_try_count=_MAX_TRY_COUNT)
         await run_items([name for name in views if views[name].removed_keys], add_unused_parts)
-        await run_items(paths, store.delete_part, get_tenant=paths.get, concurrency=_CONCURRENCY)
+        await run_items(
+            paths, store.delete_part, get_tenant=paths.get, concurrency=self._concurrency
+        )
 
     async def _read_view(self, tenant: str) -> _TenantView:
         """List what the tenant's checks depend on.

@@ -56,7 +56,7 @@ class CpuPacer:
 
 
 class PacedObjectStore(ObjectStore):
-    """Leaves half of the router's concurrent calls to the archive and the registry."""
+    """Bounds the open calls of batches, and pauses them while the router lags."""
 
     def __init__(
         self, objects: ObjectStore, pacer: CpuPacer, slots: TenantSlots | None = None

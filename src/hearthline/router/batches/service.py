@@ -77,7 +77,8 @@ class BatchService:
         self.store = BatchStore(objects, router.store, router.journal.state)
         cleaner_objects = pace_cleaner(router.objects, pacer)
         self._cleaner = BatchCleaner(
-            BatchStore(cleaner_objects, router.store, router.journal.state)
+            BatchStore(cleaner_objects, router.store, router.journal.state),
+            has_serial_writes=router.objects.has_serial_writes,
         )
         self._router = router
         self._feeder = Feeder(router, self.store, codec, pacer, self.bulk_pacer)
