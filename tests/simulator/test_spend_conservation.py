@@ -571,6 +571,32 @@ def test_answers_that_end_after_the_limit_is_reached_fail(fields):
     assert tenant.run(send_traffic) == 120.01
 
 
+@pytest.mark.parametrize(
+    ("method", "suffix", "fields"),
+    [
+        ("POST", "/cancel", {"background": True}),
+        ("DELETE", "", {"background": True}),
+        ("GET", "?stream=true", {"background": True}),
+        ("GET", "?stream=true", {}),
+    ],
+)
+def test_cancels_and_late_streams_stay_within_the_limit(method, suffix, fields):
+    """K2510. Each call bills about 20 cents of output that no stream has received."""
+    tenant = SpendingTenant(1, limit_cents=50)
+    body = {"model": MODEL, "input": "hi", "fake_output_tokens": 2500} | fields
+
+    async def send_traffic():
+        paths = []
+        for index in range(8):
+            request_id = await close_stream(tenant.fleet, tenant.select_router(), body, str(index))
+            paths.append(f"responses/{request_id}{suffix}")
+        await asyncio.sleep(48)
+        calls = (tenant.fleet.call(tenant.select_router(), method, each) for each in paths)
+        assert {each.status for each in await asyncio.gather(*calls)} == {200}
+
+    assert 50 <= tenant.run(send_traffic) <= 50 + len(METROS) * 25
+
+
 def test_long_lines_of_a_batch_stay_within_the_limit():
     """K1269."""
     tenant = SpendingTenant(1, limit_cents=100)

@@ -230,19 +230,13 @@ class LeaseHolder:
             holding.take_known_cost() - limit if limit and isinstance(holding, SpendHolding) else 0
         )
 
-    async def admit_completion(
-        self, request_id: str, reservation: Reservation, cost: int, has_excess: bool
-    ) -> list[Quota]:
-        """Return the limits that are reached. Without any, `cost` counts against all of them.
+    async def admit_cost(self, tenant: str, request: UnreservedCost) -> list[Quota]:
+        """Return the limits that are reached. Without any, the cost counts against all of them.
 
         A coordinator that does not answer, as one of release 0.9.0, refuses nothing.
         """
-        quotas = [
-            each for each in list_reserved_quotas(reservation) if self._quotas.get_limit(each)
-        ]
         metros = self._list_spend_metros(self._first_routers.list_metros())
-        metro = select_coordinator(reservation.tenant, metros or (self._first_routers.metro,))
-        request = UnreservedCost(request_id, quotas, cost, reservation.reservation_id, has_excess)
+        metro = select_coordinator(tenant, metros or (self._first_routers.metro,))
         try:
             async with asyncio.timeout(_ADMISSION_TIMEOUT_S):
                 return await self._first_routers.call(metro, ADMIT_COST, request)

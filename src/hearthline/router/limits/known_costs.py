@@ -73,6 +73,11 @@ class KnownCosts:
             self._requests[request_id] = _RequestCost(now + _MAX_REPORT_DELAY_S, cost, now, True)
             self._total += cost
 
+    def add_stream(self, reservation_id: int, cost: int, now: float) -> None:
+        """Count a request that `remove_request` has removed, as if it were reported as running."""
+        self._requests[reservation_id] = _RequestCost(now, cost, now, False)
+        self._total += cost
+
     def compute_total(self, now: float) -> int:
         """Return the highest sum that any poll gives, in nano-USD."""
         if now < self._computed_at + _SUM_AGE_PER_REQUEST_S * len(self._requests):

@@ -2,7 +2,7 @@
 
 Admission cannot know an answer's length, so the owner reserves further output while it is
 generated. Reservations only refuse new requests. A request fails only if `KnownCosts` have reached
-the limit without it: an open stream at once, and any other request before its commit.
+the limit without it: an open stream at once, and any other request before its output is billed.
 A committed completion counts in full until it is billed or expires, so it can always be fetched.
 """
 
@@ -20,6 +20,7 @@ from hearthline.protocol.errors import Failure
 from hearthline.router import failures
 from hearthline.router.limits.holder import MIN_RENEWAL_INTERVAL_S, LeaseHolder
 from hearthline.router.limits.quotas import Quota, list_reserved_quotas, restore_charge
+from hearthline.router.limits.spend_coordinator import UnreservedCost
 from hearthline.router.requests import events
 from hearthline.router.requests.dependencies import Dependencies
 from hearthline.router.requests.driver import OwnedRequest
@@ -62,6 +63,7 @@ class RunningCosts:
         """By request ID."""
         dependencies.usage_listeners.append(self._finish_request)
         dependencies.outcome_checks.append(self._start_outcome_check)
+        dependencies.stream_checks.append(self._check_stream)
 
     async def repeat_reservations(self) -> None:
         """Keep each reservation ahead of its output, and stop the requests that have no more."""
@@ -155,30 +157,50 @@ class RunningCosts:
                 request.handle_event(events.Failed(failures.SPEND_LIMIT_STOPS[kind]))
 
     def _start_outcome_check(self, summary: OutcomeSummary) -> asyncio.Task[Failure | None] | None:
-        """Near a limit, ask whether a completion without an open stream must fail.
-
-        One coordinator decides in order, so none fails because of another that is then free.
-        """
-        request_id = summary.total.request_id
-        request = self._requests.by_id.get(request_id)
-        reservation = request.state.record.reservation if request else None
-        if not (request and reservation) or _has_open_stream(request):
+        """Near a limit, ask whether an outcome that bills uncounted output must be a failure."""
+        request = self._requests.by_id.get(summary.total.request_id)
+        if not (request and self._needs_admission(request, summary.total.completion_tokens)):
             return None
-        charge = restore_charge(request.context.work)
-        has_excess = (
-            charge.compute_cost(summary.total.completion_tokens) > reservation.cost_nano_usd
-        )
+        admission = self._admit_cost(request, summary.total.completion_tokens, summary)
+        return self._runtime.spawn_task(admission)
+
+    async def _check_stream(self, request_id: str) -> bool:
+        """Return whether a new stream may get the output so far. Otherwise it gets the outcome."""
+        request = self._requests.by_id[request_id]
+        token_count = _predict_tokens(request, 0.0)
+        if not (token_count and self._needs_admission(request, token_count)):
+            return True
+        if request.state.phase >= Phase.AWAITING_READER:
+            return False  # The outcome's check decides.
+        if failure := await self._admit_cost(request, token_count):
+            request.handle_event(events.Failed(failure))
+        return not failure
+
+    def _needs_admission(self, request: OwnedRequest, token_count: int) -> bool:
+        if not (reservation := request.state.record.reservation) or _has_open_stream(request):
+            return False
+        has_excess = _has_excess(request, reservation, token_count)
         is_in_doubt = self._holder.is_near_limit if has_excess else self._holder.is_overdrawn
-        if not any(map(is_in_doubt, list_reserved_quotas(reservation))):
+        return any(map(is_in_doubt, list_reserved_quotas(reservation)))
+
+    async def _admit_cost(
+        self, request: OwnedRequest, token_count: int, summary: OutcomeSummary | None = None
+    ) -> Failure | None:
+        """One coordinator decides in order, so no request fails for another that is then free."""
+        reservation, rates = request.state.record.reservation, request.info.rates
+        if not (reservation and rates):
             return None
-        cost = summary.compute_max_cost()
-
-        async def check_outcome() -> Failure | None:
-            quotas = await self._holder.admit_completion(request_id, reservation, cost, has_excess)
-            kinds = (each.get_scope_kind(reservation.key_id) for each in quotas)
-            return next((failures.SPEND_LIMIT_STOPS[each] for each in kinds), None)
-
-        return self._runtime.spawn_task(check_outcome())
+        cost = UnreservedCost(
+            request.info.request_id,
+            list_reserved_quotas(reservation),
+            summary.compute_max_cost() if summary else rates.compute_cost(0, 0, token_count),
+            reservation.reservation_id,
+            _has_excess(request, reservation, token_count),
+            is_running=not summary,
+        )
+        quotas = await self._holder.admit_cost(reservation.tenant, cost)
+        kinds = (each.get_scope_kind(reservation.key_id) for each in quotas)
+        return next((failures.SPEND_LIMIT_STOPS[each] for each in kinds), None)
 
     def _finish_request(self, work: Work, record: Record, summary: OutcomeSummary) -> None:
         """Replace the request's predicted excess with its final one, in the same report."""
@@ -193,6 +215,12 @@ class RunningCosts:
                     if excess and is_reported and len(holding.finished_costs) < _MAX_REPORTED_COUNT:
                         known_cost = _compute_known_cost(excess.request, summary)
                         holding.finished_costs[record.reservation.reservation_id] = known_cost
+
+
+def _has_excess(request: OwnedRequest, reservation: Reservation, token_count: int) -> bool:
+    return (
+        restore_charge(request.context.work).compute_cost(token_count) > reservation.cost_nano_usd
+    )
 
 
 def _has_open_stream(request: OwnedRequest) -> bool:

@@ -60,7 +60,7 @@ _FIRST_POLL_TIMEOUT_S = 3.0
 
 
 class UnreservedCost(msgspec.Struct, frozen=True):
-    """What the commit of a completion would add to the spend limits `quotas`."""
+    """What an outcome's commit, or a stream's start, would add to the spend limits `quotas`."""
 
     request_id: Annotated[str, msgspec.Meta(max_length=200)]
     quotas: Annotated[list[Quota], msgspec.Meta(max_length=3)]
@@ -69,6 +69,8 @@ class UnreservedCost(msgspec.Struct, frozen=True):
     """Its owner may have reported the request as running."""
     has_excess: bool
     """Whether its output has outgrown its reservation."""
+    is_running: bool
+    """Whether a stream is opening, whose further cost the owner will report."""
 
 
 ADMIT_COST = FirstRouterMethod[UnreservedCost, list[Quota]](
@@ -147,7 +149,10 @@ class SpendCoordinator:
             and max(ledger.compute_known_cost(now), ledger.state.settlement.billed) >= limit
         ]
         for ledger in () if reached_quotas else ledgers.values():
-            ledger.known_costs.add_delivery(request_id, request.cost_nano_usd, now)
+            if request.is_running:
+                ledger.known_costs.add_stream(request.reservation_id, request.cost_nano_usd, now)
+            else:
+                ledger.known_costs.add_delivery(request_id, request.cost_nano_usd, now)
         return reached_quotas
 
     async def _open_ledgers(self, quotas: Iterable[Quota]) -> None:

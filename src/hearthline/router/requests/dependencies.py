@@ -50,7 +50,9 @@ class Dependencies:
     outcome_checks: list[Callable[[OutcomeSummary], asyncio.Task[Failure | None] | None]] = field(
         default_factory=list
     )
-    """Called before the commit of a completion with a spend limit. A task's failure replaces it."""
+    """Called before a commit that bills output under a spend limit. A failure replaces it."""
+    stream_checks: list[Callable[[str], Awaitable[bool]]] = field(default_factory=list)
+    """Called with the ID of such a request. With False, a new stream gets only the outcome."""
     late_count_listeners: list[Callable[[asyncio.Task[OutcomeSummary]], None]] = field(
         default_factory=list
     )

@@ -165,6 +165,9 @@ class OwnedRequest:
 
     async def wait_for_outcome(self, stream: Stream | None) -> Outcome:
         """Relay to `stream`, if any. Raises `OwnershipLostError` if the owner has changed."""
+        if stream and self.state.record.reservation and not self.state.is_done:
+            for check_stream in self._dependencies.stream_checks:
+                stream = stream if await check_stream(self.info.request_id) else None
         self.is_submitter_expected = False
         if self.state.is_done:
             if not self._journal.outcome:

@@ -233,7 +233,8 @@ class JournalEffects:
         self._await_task(recount, functools.partial(self._check_outcome, outcome))
 
     def _check_outcome(self, outcome: Outcome, summary: OutcomeSummary) -> None:
-        checks = self.context.dependencies.outcome_checks if outcome.has_spend_limit else ()
+        is_checked = outcome.has_spend_limit or (summary.reserved_period and summary.ordered_tokens)
+        checks = self.context.dependencies.outcome_checks if is_checked else ()
         for start_check in checks:
             if check := start_check(summary):
                 self._await_task(check, functools.partial(self._finish_check, outcome, summary))
@@ -244,7 +245,7 @@ class JournalEffects:
         self, outcome: Outcome, summary: OutcomeSummary, failure: Failure | None
     ) -> None:
         if failure:
-            self._count = None  # It is of the completion's bill.
+            self._count = None  # It is of the refused bill.
             self.context.handle_event(events.CompletionRefused(failure))
         else:
             self._write_outcome(outcome, summary)
