@@ -4,7 +4,7 @@
 
 **Rank:** 2
 
-**Issue:** The unread answers of closed streams with an `Idempotency-Key` count against a spend limit until they expire
+**Issue:** The unread answers of requests that have an `Idempotency-Key` or have moved count against a spend limit until they expire
 
 **Workaround:** Cancel or delete a request whose stream you close
 

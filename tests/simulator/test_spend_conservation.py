@@ -502,6 +502,24 @@ def test_late_fetch_of_a_completion_succeeds_at_the_limit(idle_s, query):
     assert 114 <= tenant.run(send_traffic) <= 120 + len(METROS) * MAX_REQUEST_CENTS
 
 
+def test_closed_streams_with_large_events_hold_neither_the_limit_nor_their_home(monkeypatch):
+    """K2513."""
+    monkeypatch.setattr("hearthline.router.requests.driver._MAX_RETAINED_TOKEN_BYTES", 1)
+    monkeypatch.setattr("hearthline.node.attempts.MAX_RETAINED_BYTES", 1000)
+    tenant = SpendingTenant(1, limit_cents=30)
+
+    async def send_traffic():
+        for _ in range(12):
+            await tenant.send_request(MAX_TOKENS, "north-router-0", "unread without key")
+            await asyncio.sleep(10)
+        assert len(tenant._unread_ids) == 12
+        await asyncio.sleep(40)
+        await tenant.send_request(1)
+
+    assert tenant.run(send_traffic) < 3
+    assert tenant.codes == {None: 1}
+
+
 def test_closed_streams_far_below_the_limit_complete():
     tenant = SpendingTenant(1, limit_cents=2000)
 

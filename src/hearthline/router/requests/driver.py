@@ -39,7 +39,7 @@ _REPLAY_POLL_INTERVAL_S = 0.02
 _UNKEPT_REPLAY_TIMEOUT_S = 1.0
 _MIN_RATE_SAMPLE_S = 1.0
 _MAX_RETAINED_TOKEN_BYTES = 400
-"""A completion with more for each token waits for no reader, since it would fill its node."""
+"""A node drops a larger output that awaits a reader. An adopter would generate it again."""
 _RUNNING_TICK_INTERVAL_S = 1.0
 """The tick interval of an attempt whose first event is not overdue.
 
@@ -249,12 +249,10 @@ class OwnedRequest:
 
     def _check_reader(self, effect: events.CheckReader, now: float) -> None:
         attempt = self._attempts.current
-        is_large = (
-            attempt and attempt.output_bytes > _MAX_RETAINED_TOKEN_BYTES * attempt.token_count
-        )
-        is_exempt = (self.info.is_turn or is_large) and not self.state.needs_recipient
-        if self.readers.waiters or self.is_submitter_expected or is_exempt:
+        if self.readers.waiters or self.is_submitter_expected or self.info.is_turn:
             self.handle_event(events.CompletionAllowed())
+        elif attempt and attempt.output_bytes > _MAX_RETAINED_TOKEN_BYTES * attempt.token_count:
+            attempt.node.link.send(Confirm(self.info.request_id, self.state.record.attempt))
 
     def _end_hold(self, effect: events.AnnounceRelease | events.Close, now: float) -> None:
         if self._hold_end:
