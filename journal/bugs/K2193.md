@@ -15,6 +15,6 @@ A long prompt also took a decline by an idle GPU for load, and ended its search 
 
 **Test:** `tests/simulator/test_placement.py::test_long_prompts_of_a_burst_each_get_a_fast_gpu`. The expected failure is `tests/simulator/test_speed_goals.py::test_burst_with_one_long_prompt_for_each_fast_gpu_starts_in_time`.
 
-**Cost:** None measured for the first change: three simulations of `realistic.toml` at 1.8 times the peak, on 100 homes, gave identical results with and without it. The second passes the tests of overload and fairness.
+**Cost:** None measured: simulations of `realistic.toml` at 1.8 times the peak gave the same clean shares with and without either change, on three and two seeds.
 
 **Failed attempts:** A search with a late offer waited one more round, for the other searches' holds to end, and then sampled again. 6 of the 500 bursts then failed, two of them with a 429.
