@@ -48,7 +48,7 @@ A client can give up, and the first try of the next equal call ("continue") can 
 `tests/simulator/test_retry_model.py` interleaves equal calls, lost tries, retries and faults, and marks each call with a deadline of its own. With claims, a call got another call's turn in 7 of 100 seeds. Now none of 300 fails.
 
 A blocking turn without a key used to be committed, appended and billed although its only client was gone. Its owner now keeps the completion in memory (`Phase.AWAITING_READER`) unless a call waits for it, until a client asks by ID.
-If none does, the existing timeout of 30 s without a reader cancels it, unbilled. The journal's one outcome decides, so every router and every read agree, and the retry's time and body do not matter. A read of the conversation does not count as a client.
+If none does, the existing timeout of 30 s without a reader cancels it, unbilled. The journal's one outcome decides, so every router and every read agree, and the retry's time and body do not matter. A read of the conversation does not count as a client, and a forwarding router must first answer a message ([K2512](bugs/K2512.md)).
 
 It costs the first try's GPU time. A client that has got 503 with the ID must fetch it within those 30 s, or send the turn again. A call whose router was paused for longer gets a retryable 503.
 

@@ -94,6 +94,24 @@ def test_turns_of_a_dead_router_are_appended_and_billed_only_for_their_retries(r
     client.run(run_steps)
 
 
+def test_turn_does_not_complete_for_a_silent_entry():
+    """K2512. The turn ends before the entry's link times out."""
+    client = Client()
+
+    async def run_steps():
+        start_turn(client, ENTRY_ROUTER)
+        await asyncio.sleep(1)
+        client.cluster.routers[ENTRY_ROUTER].pause()
+        await asyncio.sleep(10)
+        client.fleet.restart_router(ENTRY_ROUTER)
+        await asyncio.sleep(3)
+        assert (await start_turn(client, ENTRY_ROUTER, headers=RETRY_HEADERS)).status == 200
+        await asyncio.sleep(40)
+        assert await client.list_texts() == TURN
+
+    client.run(run_steps)
+
+
 def test_retry_adds_one_turn_after_another_call_has_added_an_item():
     """K2364."""
     client = Client()
@@ -191,16 +209,17 @@ def test_retry_does_not_get_a_turn_that_was_disclosed_in_an_outage(monkeypatch, 
     client.run(run_steps)
 
 
-@pytest.mark.parametrize("pause_s", [10, 60])
-def test_call_at_a_paused_router_gets_its_turn_or_a_retryable_error(pause_s):
+@pytest.mark.parametrize("router_id", [METRO_ROUTERS[0], ENTRY_ROUTER])
+@pytest.mark.parametrize("pause_s", [3, 10, 60])
+def test_call_at_a_paused_router_gets_its_turn_or_a_retryable_error(router_id, pause_s):
     client = Client()
 
     async def run_steps():
-        turn = start_turn(client, METRO_ROUTERS[0])
+        turn = start_turn(client, router_id)
         await asyncio.sleep(1)
-        client.cluster.routers[METRO_ROUTERS[0]].pause()
+        client.cluster.routers[router_id].pause()
         await asyncio.sleep(pause_s)
-        client.cluster.routers[METRO_ROUTERS[0]].resume()
+        client.cluster.routers[router_id].resume()
         reply, is_completed = await turn, pause_s < READER_TIMEOUT_S
         assert reply.status == 200 if is_completed else reply.is_retryable
         assert await client.list_texts() == (TURN if is_completed else [])

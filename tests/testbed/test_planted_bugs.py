@@ -39,10 +39,10 @@ def plant_lossy_journal(monkeypatch):
 def plant_transparent_restart(monkeypatch):
     wait_for_outcome = OwnedRequest.wait_for_outcome
 
-    async def wait_across_attempts(request, stream):
+    async def wait_across_attempts(request, stream, **options):
         while True:
             try:
-                return await wait_for_outcome(request, stream)
+                return await wait_for_outcome(request, stream, **options)
             except RequestError as error:
                 stream = Stream(Cursor(error.failure.next_attempt), stream.sink)
 

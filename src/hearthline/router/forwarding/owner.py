@@ -134,8 +134,15 @@ class Owner:
                 call.send_item(Confirmation())
         if info.mode is Mode.STREAMING:
             return SubmissionEnd(await query_request(Operation.FOLLOW, Cursor(is_fresh=True)))
-        is_blocking = info.mode is Mode.BLOCKING
-        return SubmissionEnd(await query_request(Operation.FETCH, None) if is_blocking else None)
+        if info.mode is not Mode.BLOCKING:
+            return SubmissionEnd(None)
+        try:
+            return SubmissionEnd(await query_request(Operation.FETCH, None))
+        except RequestError as error:
+            if error.failure.code != failures.PENDING.code:
+                raise
+        await call.deliver_item(Confirmation())  # A turn's completion awaits a live caller.
+        return SubmissionEnd(await query_request(Operation.FETCH, None))
 
     async def _answer_submission(
         self, forwarded: ForwardedSubmission, call: IncomingCall[SubmissionItem]

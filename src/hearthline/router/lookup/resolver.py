@@ -526,6 +526,9 @@ class Resolver:
         stream = Stream(query.cursor, sink) if query.cursor and sink else None
         try:
             async with asyncio.timeout(query.wait_s):
-                return Answer(request.info, await request.wait_for_outcome(stream))
+                outcome = await request.wait_for_outcome(
+                    stream, is_forwarder=query.is_from_submitter
+                )
+                return Answer(request.info, outcome)
         except TimeoutError:
             raise RequestError(failures.PENDING) from None

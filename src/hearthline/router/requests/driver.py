@@ -163,7 +163,9 @@ class OwnedRequest:
         if failure := self._find_conflict(cursor):
             raise RequestError(failure)
 
-    async def wait_for_outcome(self, stream: Stream | None) -> Outcome:
+    async def wait_for_outcome(
+        self, stream: Stream | None, *, is_forwarder: bool = False
+    ) -> Outcome:
         """Relay to `stream`, if any. Raises `OwnershipLostError` if the owner has changed."""
         if stream and self.state.record.reservation and not self.state.is_done:
             for check_stream in self._dependencies.stream_checks:
@@ -176,6 +178,8 @@ class OwnedRequest:
         if stream:
             self.check_cursor(stream.cursor)
         waiter = self.readers.add_reader(stream)
+        if is_forwarder:
+            self.readers.forwarder = waiter
         if self.state.is_unconfirmed:
             self.handle_event(events.ClientSeen())
         if (attempt := self._attempts.current) and attempt.events:
@@ -248,8 +252,11 @@ class OwnedRequest:
             self._dependencies.hedge_budget.record_acceptance()
 
     def _check_reader(self, effect: events.CheckReader, now: float) -> None:
+        if self.state.needs_recipient:  # It asks again once its router has shown that it is alive.
+            self.readers.fail_forwarder(failures.PENDING)
         attempt = self._attempts.current
-        if self.readers.waiters or self.is_submitter_expected or self.info.is_turn:
+        is_delivered_by_commit = self.info.is_turn and not self.state.needs_recipient
+        if self.readers.waiters or self.is_submitter_expected or is_delivered_by_commit:
             self.handle_event(events.CompletionAllowed())
         elif attempt and attempt.output_bytes > _MAX_RETAINED_TOKEN_BYTES * attempt.token_count:
             attempt.node.link.send(Confirm(self.info.request_id, self.state.record.attempt))

@@ -46,6 +46,8 @@ class Readers:
         self.streams: dict[Stream, None] = {}
         """Changed only in place, because the attempt that relays to it holds a reference."""
         self.waiters: dict[asyncio.Future[Outcome], Stream | None] = {}
+        self.forwarder: asyncio.Future[Outcome] | None = None
+        """The waiter of the router that has forwarded the request, which may have failed since."""
 
     def add_reader(self, stream: Stream | None) -> asyncio.Future[Outcome]:
         waiter: asyncio.Future[Outcome] = asyncio.get_running_loop().create_future()
@@ -55,6 +57,8 @@ class Readers:
         return waiter
 
     def remove_reader(self, waiter: asyncio.Future[Outcome]) -> None:
+        if waiter is self.forwarder:
+            self.forwarder = None
         if stream := self.waiters.pop(waiter, None):
             del self.streams[stream]
 
@@ -67,6 +71,10 @@ class Readers:
     def fail_readers(self, create_error: Callable[[], Exception]) -> None:
         for waiter in list(self.waiters):
             self._fail_reader(waiter, create_error())
+
+    def fail_forwarder(self, failure: Failure) -> None:
+        if self.forwarder:
+            self._fail_reader(self.forwarder, RequestError(failure))
 
     def fail_streams(self, find_failure: Callable[[Cursor], Failure | None]) -> None:
         for waiter, stream in list(self.waiters.items()):
