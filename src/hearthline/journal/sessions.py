@@ -79,6 +79,8 @@ class Membership:
         """When the session's latest committed heartbeat was sent."""
         self.members: dict[str, Member] = {}
         """Live sessions by ID, in sorted order."""
+        self.old_router_ids: set[str] = set()
+        """The routers that ran release 0.9.0 in the last session that this process has seen."""
         self.is_journal_available = False
         self.journal_state = JournalState()
         self.registry_listeners: list[Callable[[Result, float], None]] = []
@@ -248,6 +250,8 @@ class Membership:
         self._unchanged_since = {v: self._unchanged_since.get(v, now) for v in versions}
         if (members := _decode_members(entries)) != self.members:
             self.members = members
+            self.old_router_ids -= {each.router_id for each in members.values()}
+            self.old_router_ids |= {e.router_id for e in members.values() if e.has_objects is None}
             self._handle_member_change()
         for version, since in self._unchanged_since.items():
             if now - since >= SESSION_TIMEOUT_S:

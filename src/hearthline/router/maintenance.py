@@ -171,8 +171,7 @@ class JournalMaintenance:
 
     async def _erase_outcomes(self) -> None:
         archive, _ = await open_archive(self._store, self._objects)
-        members = self._membership.members.values()
-        archive.segments.should_trim = all(each.has_objects is not None for each in members)
+        archive.segments.should_trim = not self._membership.old_router_ids
         max_age_s = self._outcomes.retention.max_s + 2 * INDEX_MARGIN_S
         for metro in await self._names.list_names():
             await janitor.erase_deleted_outcomes(
