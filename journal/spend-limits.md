@@ -58,7 +58,7 @@ Three rules must hold: the limit is kept, a tenant below it is admitted, and eve
 - **An answer without an open stream** asks the tenant's coordinator: a long one from 90% of the limit on, and any other once the upper bound has reached the limit. That admits it if the known costs are below the limit, and adds its cost to them. Otherwise it commits as a failure with the limit's code. One router decides in order, and such an answer counts in no known cost while it runs. So none fails because of another that is then free ([K1994](bugs/K1994.md)). Blocking calls, background and flex requests, batches' lines, conversations' turns and streams that wait for a validation all take this path.
 - **Whatever else bills such output asks first too:** the cancel of a background request, and a stream that opens late ([K2510](bugs/K2510.md)).
 - **A stopped Responses stream sends the items that its first tool call held back,** without their `done` events. So its counted output is billed, like that of any stream ([K2381](bugs/K2381.md)).
-- **An answer without a client or a key** would hold part of the limit for up to 30 days ([K1722](bugs/K1722.md)). It commits at once only while at most 5% of the limit is unbilled. Otherwise it stays in `AWAITING_READER`, and its node keeps the output. Any call with its ID commits it, and the usual 30 s without a reader cancel it. A client cannot tell that from a slower GPU, so a wrong guess breaks no promise, unlike the immediate cancel of [K1991](bugs/K1991.md). An answer with over 400 bytes for each token, as with `top_logprobs`, waits only in the router's memory, because 16 MiB of unconfirmed output make a node refuse work. Committing it at once blocked a tenant ([K2513](bugs/K2513.md)).
+- **An answer without a client or a key** would hold part of the limit for up to 30 days ([K1722](bugs/K1722.md)). It commits at once only while at most 5% of the limit is unbilled. Otherwise it stays in `AWAITING_READER`, and its node keeps the output. A fetch or a resume commits it, and the usual 30 s without a reader cancel it. A client cannot tell that from a slower GPU, so a wrong guess breaks no promise, unlike the immediate cancel of [K1991](bugs/K1991.md). An answer with over 400 bytes for each token, as with `top_logprobs`, waits only in the router's memory, because 16 MiB of unconfirmed output make a node refuse work. Committing it at once blocked a tenant ([K2513](bugs/K2513.md)).
 - **Unknown means complete.** After 1 s, and with a coordinator of release 0.9.0, the answer is committed and billed.
 
 | Option | Result |

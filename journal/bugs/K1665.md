@@ -6,7 +6,7 @@
 
 **Issue:** The unread answers of requests that have an `Idempotency-Key` or have moved count against a spend limit until they expire
 
-**Workaround:** Cancel or delete a request whose stream you close
+**Workaround:** Cancel a request at once when you close its stream, or delete it
 
 **Found by:** a review of the fixes to spend limits
 

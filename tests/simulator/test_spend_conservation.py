@@ -520,6 +520,39 @@ def test_closed_streams_with_large_events_hold_neither_the_limit_nor_their_home(
     assert tenant.codes == {None: 1}
 
 
+@pytest.mark.parametrize("call", ["cancel", "reference"])
+def test_call_that_reads_no_answer_does_not_complete_it(call):
+    """K2490. Otherwise each answer would hold its part of the limit for 30 days."""
+    tenant = SpendingTenant(1, limit_cents=10)
+    body = {"model": MODEL, "input": "hi", "fake_output_tokens": 300, "max_output_tokens": 300}
+
+    async def send_traffic():
+        router_id = "north-router-1"
+        request_id = await close_stream(tenant.fleet, "north-router-0", body, None)
+        await asyncio.sleep(12)
+        if call == "cancel":
+            await tenant.fleet.call(router_id, "POST", f"responses/{request_id}/cancel")
+        else:
+            await tenant.send_request(1, router_id, previous_response_id=request_id)
+            assert tenant.codes == {None: 1}
+        await asyncio.sleep(40)
+        assert await fetch_statuses(tenant, [request_id]) == ["request_cancelled"]
+
+    assert tenant.run(send_traffic) < 1
+
+
+def test_polled_answer_that_awaits_its_reader_completes():
+    tenant = SpendingTenant(1, limit_cents=10)
+
+    async def send_traffic():
+        await tenant.send_request(MAX_TOKENS, "north-router-0", "unread without key")
+        await asyncio.sleep(12)
+        await tenant.fleet.call("north-router-1", "GET", f"responses/{tenant._unread_ids[0]}")
+        await asyncio.sleep(60)
+
+    assert tenant.run(send_traffic) == MAX_REQUEST_CENTS
+
+
 def test_closed_streams_far_below_the_limit_complete():
     tenant = SpendingTenant(1, limit_cents=2000)
 

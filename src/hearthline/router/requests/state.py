@@ -823,7 +823,6 @@ TRANSITIONS: dict[Phase, _Row] = {
     Phase.ASSIGNING: {**_DURING_WRITE, events.Committed: _finish_assignment},
     Phase.AWAITING_READER: {
         **_BETWEEN_WRITES,
-        events.ClientSeen: _commit_completion,
         events.CompletionAllowed: _commit_completion,
     },
     Phase.FINALIZING: {
