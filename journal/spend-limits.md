@@ -47,7 +47,7 @@ The ledger's sum is an upper bound, which suits a retryable refusal. A stop is i
 - **From 90% of the limit on, an owner reports the real output of each request that has outgrown its reservation,** by reservation ID. Once the upper bound reaches the limit, it reports every open stream, with a lower bound on its prompt. So an adopter's report replaces its predecessor's. An entry lapses after 1.5 s, and an owner whose session may have ended sends none.
 - **A finished request keeps its cost** only if it has completed, had an open stream, or was ordered for later.
 - **It is only in memory.** A new coordinator, a lost report and a router of release 0.9.0 can only lower it.
-- No request without an open stream stops. It would be free, so routers that decided at once stopped all of them ([K1994](bugs/K1994.md)). A closed stream's output does not count ([K1993](bugs/K1993.md)).
+- No request without an open stream stops. It would be free, so routers that decided at once stopped all of them ([K1994](bugs/K1994.md)). Of a closed stream, only the relayed output counts ([K1993](bugs/K1993.md), [K2514](bugs/K2514.md)).
 - **No request fails until some output has outgrown its reservation.** So a tenant that always sets a low `max_tokens` keeps the guarantee of release 0.9.0, also when its limit is lowered.
 - A stream stops if that sum reaches the limit even without it, so a sole one finishes.
 

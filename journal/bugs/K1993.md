@@ -10,6 +10,6 @@
 
 **Cause:** The known costs of [K1990](K1990.md) included the output of running requests without a reader. Those generate for 30 s more, and that output is never billed.
 
-**Fix:** A running request counts only while it has a reader, or if it runs in the background.
+**Fix:** A running request counts only with the output that it has relayed.
 
 **Test:** `tests/simulator/test_spend_conservation.py::test_output_of_closed_streams_stops_no_request`

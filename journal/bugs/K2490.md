@@ -6,7 +6,7 @@
 
 **Found by:** a review of an unreleased fix
 
-**Symptom:** In a simulation, a closed stream whose generation had ended was cancelled, or named as `previous_response_id`. It completed, and its unread part held the spend limit until it expired.
+**Symptom:** In a simulation, a closed stream whose generation had ended was cancelled, or named by an `item_reference`. It completed, and its unread part held the spend limit until it expired.
 
 **Cause:** Any call with its ID ended the wait for a reader that [K1014](K1014.md) added.
 

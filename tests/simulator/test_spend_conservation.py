@@ -528,12 +528,15 @@ def test_call_that_reads_no_answer_does_not_complete_it(call):
 
     async def send_traffic():
         router_id = "north-router-1"
-        request_id = await close_stream(tenant.fleet, "north-router-0", body, None)
+        request_id = await close_stream(tenant.fleet, "north-router-0", body, None, delay_s=1)
         await asyncio.sleep(12)
         if call == "cancel":
             await tenant.fleet.call(router_id, "POST", f"responses/{request_id}/cancel")
         else:
-            await tenant.send_request(1, router_id, previous_response_id=request_id)
+            items = [{"type": "item_reference", "id": f"msg_{request_id}_1_0"}]
+            await tenant.send_request(
+                1, router_id, input=[*items, {"role": "user", "content": "a"}]
+            )
             assert tenant.codes == {None: 1}
         await asyncio.sleep(40)
         assert await fetch_statuses(tenant, [request_id]) == ["request_cancelled"]
@@ -646,6 +649,28 @@ def test_cancels_and_late_streams_stay_within_the_limit(method, suffix, fields):
         assert {each.status for each in await asyncio.gather(*calls)} == {200}
 
     assert 50 <= tenant.run(send_traffic) <= 50 + len(METROS) * 25
+
+
+def test_output_that_closed_streams_have_delivered_counts_against_the_limit():
+    """K2514. Each background response is streamed for a moment, which delivers over 20 cents."""
+    tenant = SpendingTenant(1, limit_cents=50)
+    body = {"model": MODEL, "input": "hi", "fake_output_tokens": 4000, "background": True}
+    fleet = tenant.fleet
+
+    async def send_traffic():
+        calls = (fleet.call(tenant.select_router(), "POST", "responses", body) for _ in range(6))
+        paths = [f"responses/{(await each).body['id']}?stream=true" for each in calls]
+        await asyncio.sleep(50)
+        for path in paths:
+            task = asyncio.create_task(fleet.call(tenant.select_router(), "GET", path))
+            await asyncio.sleep(1)
+            for exchange in list(fleet.exchanges):
+                exchange.disconnect()
+            await task
+            await asyncio.sleep(3)
+        await asyncio.sleep(60)
+
+    assert 50 <= tenant.run(send_traffic) <= 50 + 40
 
 
 def test_long_lines_of_a_batch_stay_within_the_limit():

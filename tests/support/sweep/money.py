@@ -80,14 +80,14 @@ async def check_bills(fleet, expected_counts):
     assert paid_count == counts.total(), f"{paid_count} of {counts.total()} tokens are paid"
 
 
-async def close_stream(fleet, router_id, body, key):
+async def close_stream(fleet, router_id, body, key, delay_s=0.4):
     """Leave after the acknowledgement, and return the request's ID, or None after a refusal."""
     earlier = set(fleet.exchanges)
     call = fleet.call(router_id, "POST", "responses", body | {"stream": True}, key=key)
     task = asyncio.create_task(call)
     await asyncio.sleep(0)
     exchanges = [each for each in fleet.exchanges if each not in earlier][:1]
-    await asyncio.wait([task], timeout=0.4)
+    await asyncio.wait([task], timeout=delay_s)
     for exchange in () if task.done() else exchanges:
         exchange.disconnect()
     return (await task).headers.get("x-request-id")

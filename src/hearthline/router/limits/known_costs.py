@@ -58,6 +58,14 @@ class KnownCosts:
             running_at = earlier.running_at if (earlier := self._requests.get(key)) else -math.inf
             self._requests[key] = _RequestCost(running_at, cost, now, True)
 
+    def compute_total_without(self, reservation_id: int, now: float) -> int:
+        if not (entry := self._requests.pop(reservation_id, None)):
+            return self.compute_total(now)
+        self._computed_at = -math.inf
+        total = self.compute_total(now)
+        self._requests[reservation_id], self._computed_at = entry, -math.inf
+        return total
+
     def remove_request(self, reservation_id: int, now: float) -> None:
         """Count neither the earlier nor the later reports of a request."""
         if reservation_id in self._requests:
@@ -74,7 +82,7 @@ class KnownCosts:
             self._total += cost
 
     def add_stream(self, reservation_id: int, cost: int, now: float) -> None:
-        """Count a request that `remove_request` has removed, as if it were reported as running."""
+        """Count a request after `remove_request`, as if it were reported as running."""
         self._requests[reservation_id] = _RequestCost(now, cost, now, False)
         self._total += cost
 

@@ -59,7 +59,7 @@ class SpendReport(msgspec.Struct, frozen=True, array_like=True, gc=False):
     refundable_cost: float = math.inf
     """The part of `costs` that outcomes can still return to `balance`."""
     running_costs: dict[int, int] = {}
-    """Near the limit: the cost of each open stream so far, by reservation ID."""
+    """Near the limit: the cost of each stream so far, by reservation ID."""
     finished_costs: dict[int, int] = {}
     """The final costs of such requests. They are sent once, as a loss only lowers `known_cost`."""
 

@@ -42,7 +42,7 @@ class _ExcessCost(NamedTuple):
     reservation: Reservation
     request: OwnedRequest
     output_cost: int
-    """The cost of the output so far."""
+    """The cost of the output that streams have got, which is billed however the request ends."""
     prompt_cost: int | None
     """A lower bound, or None until it is estimated."""
 
@@ -109,7 +109,7 @@ class RunningCosts:
         statuses: dict[tuple[str, str, str], tuple[bool, bool]] = {}
         for request_id, request in self._requests.by_id.items():
             reservation, rates = request.state.record.reservation, request.info.rates
-            if not (reservation and rates and (token_count := _predict_tokens(request, 0.0))):
+            if not (reservation and rates and _predict_tokens(request, 0.0)):
                 continue
             if (
                 names := (reservation.tenant, reservation.key_id, reservation.project_id)
@@ -125,11 +125,11 @@ class RunningCosts:
                 continue
             earlier = self._excess_costs.get(request_id)
             prompt_cost = earlier.prompt_cost if earlier else None
-            is_due = is_overdrawn and prompt_cost is None and _is_followed(request)
+            is_due = is_overdrawn and prompt_cost is None and request.relayed_token_count
             if is_due and estimated_bytes < _MAX_ESTIMATED_BYTES:
                 estimated_bytes += len(request.context.work.prompt.body)
                 prompt_cost = rates.compute_cost(*request.estimate_prompt_tokens(), 0)
-            output_cost = rates.compute_cost(0, 0, token_count)
+            output_cost = rates.compute_cost(0, 0, request.relayed_token_count)
             excess = _ExcessCost(cost, reservation, request, output_cost, prompt_cost)
             excess_costs[request_id] = excess
         return excess_costs
@@ -137,7 +137,7 @@ class RunningCosts:
     def _report_outputs(self, quota: Quota, excess_costs: list[_ExcessCost]) -> None:
         if not self._holder.is_overdrawn(quota):
             excess_costs = [each for each in excess_costs if each.cost_nano_usd]
-        running = (each for each in excess_costs if _is_followed(each.request))
+        running = (each for each in excess_costs if each.known_cost)
         largest = heapq.nlargest(_MAX_REPORTED_COUNT, running, key=attrgetter("known_cost"))
         if excess_costs:
             costs = {each.reservation.reservation_id: each.known_cost for each in largest}
@@ -235,8 +235,8 @@ def _is_followed(request: OwnedRequest) -> bool:
 
 
 def _compute_known_cost(request: OwnedRequest, summary: OutcomeSummary) -> int:
-    """Return the cost of a finished request, or a lower bound if it has no open stream."""
-    if summary.is_completion or _has_open_stream(request):
+    """Return the cost of a finished request, or a lower bound if it has relayed nothing."""
+    if summary.is_completion or request.relayed_token_count:
         return summary.compute_max_cost()
     return summary.rates.compute_cost(0, 0, summary.ordered_tokens) if summary.rates else 0
 

@@ -138,17 +138,20 @@ class SpendCoordinator:
             ):
                 await asyncio.sleep(_POLL_CHECK_INTERVAL_S)
         now = get_time()
-        for ledger in ledgers.values():
-            ledger.known_costs.remove_request(request.reservation_id, now)
         reached_quotas = [
             quota
             for quota, ledger in ledgers.items()
             if ledger.has_excess
             and not ledger.known_costs.has_delivery(request_id)
             and (limit := self._quotas.get_limit(quota)) is not None
-            and max(ledger.compute_known_cost(now), ledger.state.settlement.billed) >= limit
+            and limit
+            <= max(
+                ledger.known_costs.compute_total_without(request.reservation_id, now),
+                ledger.state.settlement.billed,
+            )
         ]
         for ledger in () if reached_quotas else ledgers.values():
+            ledger.known_costs.remove_request(request.reservation_id, now)
             if request.is_running:
                 ledger.known_costs.add_stream(request.reservation_id, request.cost_nano_usd, now)
             else:

@@ -512,7 +512,7 @@ class Resolver:
             await request.release()
         if query.operation is Operation.READ_OUTPUT:
             return Answer(request.info, None, await request.read_output())
-        if query.operation not in _CANCEL_OPERATIONS:
+        if not (query.operation in _CANCEL_OPERATIONS or query.is_indirect):
             request.handle_event(events.CompletionAllowed())
         if query.operation not in _READ_OPERATIONS + _CANCEL_OPERATIONS:
             if query.cursor:

@@ -150,6 +150,10 @@ class Attempt:
         return self._relayed_event_count > 0
 
     @property
+    def relayed_token_count(self) -> int:
+        return self._relayed_token_count
+
+    @property
     def awaits_replay(self) -> bool:
         """Whether inherited events may yet arrive. They precede the answer to any later probe."""
         return self.may_have_been_streamed and self.node.answered_handle < self._handle

@@ -87,6 +87,11 @@ class OwnedRequest:
     def info(self) -> RequestInfo:
         return self.context.work.info
 
+    @property
+    def relayed_token_count(self) -> int:
+        """The tokens of the current attempt that any stream has got from this router."""
+        return attempt.relayed_token_count if (attempt := self._attempts.current) else 0
+
     def estimate_prompt_tokens(self) -> tuple[int, int]:
         """Return a lower bound on the billed prompt tokens, and how many of those may be cached."""
         prompt, attempt = self.context.work.prompt, self._attempts.current
