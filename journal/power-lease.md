@@ -106,7 +106,7 @@ Whichever of the agent and the watchdog exited last had to release an owner's en
 The watchdog runs `nvidia-smi` instead of loading NVML, so a driver that hangs cannot block it. Only a mock of that program was tested.
 
 For AMD and Intel, the kernel's DRM client usage stats name each process's GPUs, and their hwmon files have the limit. With the unit's three capabilities, reading another user's `fdinfo` failed with `EACCES`.
-`CAP_SYS_PTRACE` would let the watchdog read every process's memory, so it runs `grep` as the engine's user instead. That access was tested on a real process, and the formats only on mocks.
+`CAP_SYS_PTRACE` would let the watchdog read every process's memory, so it runs `grep` as the engine's user instead, through `setpriv` ([K2560](bugs/K2560.md)). That access was tested on a real process, and the formats only on mocks.
 
 ## An engine that leaves the home while it is suspended
 

@@ -3,12 +3,15 @@
 import asyncio
 import os
 import subprocess
+import tempfile
 from asyncio import sleep
+from pathlib import Path
 from signal import SIGSTOP
 from types import SimpleNamespace
 
 import psutil
 import pytest
+import uvloop
 from msgspec.structs import replace
 
 from hearthline.node.config import NodeConfig, load_node_config
@@ -42,6 +45,26 @@ def set_gpus(tmp_path, monkeypatch):
             (tmp_path / "new").replace(tmp_path / name)
 
     return write_replies
+
+
+@pytest.fixture(params=[None, 65534], ids=["own user", "other user"])
+def engine_process(request):
+    try:
+        child = subprocess.Popen(["cat"], stdin=subprocess.PIPE, user=request.param)
+    except OSError:
+        pytest.skip("changing the user needs root")
+    with child:
+        yield psutil.Process(child.pid)
+
+
+@pytest.fixture
+def public_directory():
+    """Unlike `tmp_path`, another user can read it and its new files."""
+    previous_mask = os.umask(0o022)
+    with tempfile.TemporaryDirectory() as name:
+        (directory := Path(name)).chmod(0o755)
+        yield directory
+    os.umask(previous_mask)
 
 
 async def test_limit_is_the_sum_of_the_gpus_of_the_engines_processes(
@@ -80,26 +103,31 @@ async def test_limit_is_the_sum_of_the_gpus_of_the_engines_processes(
     ],
     ids=["amdgpu", "xe", "i915"],
 )
-async def test_limit_of_another_vendors_gpu_comes_from_the_kernel(
-    tmp_path, monkeypatch, memory_lines, limit_file
+def test_limit_of_another_vendors_gpu_comes_from_the_kernel(
+    engine_process, public_directory, monkeypatch, memory_lines, limit_file
 ):
-    monkeypatch.setattr(gpu_queries, "_PROCESSES_DIRECTORY", tmp_path)
-    monkeypatch.setattr(gpu_queries, "_DEVICES_DIRECTORY", tmp_path)
-    (descriptor_directory := tmp_path / str(os.getpid()) / "fdinfo").mkdir(parents=True)
+    """It runs on the watchdog's event loop, which refuses some arguments of asyncio's (K2560)."""
+
+    async def read_limit():
+        engine = SimpleNamespace(process=engine_process, record=EngineRecord())
+        task = asyncio.create_task(power_limits.watch_power_limits(build_node_config(), [engine]))
+        async with asyncio.timeout(60):
+            while not (engine.record.limit_watts or task.done()):
+                await sleep(0.01)
+        return task.result() if task.done() else engine.record.limit_watts
+
+    monkeypatch.setattr(gpu_queries, "_PROCESSES_DIRECTORY", public_directory)
+    monkeypatch.setattr(gpu_queries, "_DEVICES_DIRECTORY", public_directory)
+    descriptor_directory = public_directory / str(engine_process.pid) / "fdinfo"
+    descriptor_directory.mkdir(parents=True)
     (descriptor_directory / "0").write_text("pos:\t0\n")
     for index, (size_mib, limit_watts) in enumerate([(9000, 303), (600, 120)], start=1):
         gpu_id = f"0000:0{index}:00.0"
         text = f"pos:\t0\ndrm-pdev:\t{gpu_id}\n" + memory_lines.format(1024 * size_mib)
         (descriptor_directory / str(index)).write_text(text)
-        (sensor_directory := tmp_path / gpu_id / "hwmon" / "hwmon3").mkdir(parents=True)
+        (sensor_directory := public_directory / gpu_id / "hwmon" / "hwmon3").mkdir(parents=True)
         (sensor_directory / limit_file).write_text(f"{limit_watts}000000\n")
-    engine = SimpleNamespace(process=psutil.Process(), record=EngineRecord())
-    task = asyncio.create_task(power_limits.watch_power_limits(build_node_config(), [engine]))
-    async with asyncio.timeout(60):
-        while not engine.record.limit_watts:
-            await sleep(0.01)
-    task.cancel()
-    assert engine.record.limit_watts == 303
+    assert uvloop.run(read_limit()) == 303
 
 
 @pytest.mark.parametrize(("excess_watts", "expected_signals"), [(0, []), (1, [SIGSTOP])])

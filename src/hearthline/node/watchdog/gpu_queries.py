@@ -11,7 +11,7 @@ import shutil
 import subprocess
 from collections.abc import Awaitable, Callable, Sequence
 from pathlib import Path
-from typing import Any, NamedTuple, TypeAlias
+from typing import NamedTuple, TypeAlias
 
 import psutil
 
@@ -63,7 +63,7 @@ async def _query_drm(processes: Sequence[psutil.Process]) -> GpuReport:
             uses += await _list_drm_uses(process)
     for gpu_id in {use.gpu_id for use in uses}:
         if paths := _list_limit_paths(gpu_id):
-            lines = await _run_program("cat", *paths, max_status=1)
+            lines = await _run_program("cat", *map(str, paths), max_status=1)
             limits[gpu_id] = max(map(_parse_number, lines), default=0.0) / 1e6
     return uses, limits
 
@@ -71,9 +71,11 @@ async def _query_drm(processes: Sequence[psutil.Process]) -> GpuReport:
 async def _list_drm_uses(process: psutil.Process) -> list[GpuUse]:
     """Only a process's own user can read its descriptors without `CAP_SYS_PTRACE`."""
     user_id, group_id = process.uids().real, process.gids().real
-    credentials = {} if user_id == os.geteuid() else {"user": user_id, "group": group_id}
     directory = _PROCESSES_DIRECTORY / str(process.pid) / "fdinfo"
-    lines = await _run_program("grep", "-r", "^drm-", directory, max_status=2, **credentials)
+    command = ["grep", "-r", "^drm-", str(directory)]
+    if user_id != os.geteuid():  # uvloop cannot start a process as another user.
+        command[:0] = "setpriv", f"--reuid={user_id}", f"--regid={group_id}", "--keep-groups"
+    lines = await _run_program(*command, max_status=2)
     matches = [match for line in lines if (match := _DRM_LINE.fullmatch(line))]
     gpu_ids = {match["file"]: match["gpu_id"] for match in matches if match["gpu_id"]}
     sizes_mib = {
@@ -94,14 +96,13 @@ def _parse_number(text: str) -> float:
     return float(text) if text.replace(".", "", 1).isdecimal() else 0.0
 
 
-async def _run_program(*command: str | Path, max_status: int = 0, **options: Any) -> list[str]:
+async def _run_program(*command: str, max_status: int = 0) -> list[str]:
     """Return the lines of its output, or raise `OSError`."""
     child = await asyncio.create_subprocess_exec(
         *command,
         stdin=subprocess.DEVNULL,
         stdout=subprocess.PIPE,
         stderr=subprocess.DEVNULL,
-        **options,
     )
     try:
         output, _ = await asyncio.wait_for(child.communicate(), _QUERY_TIMEOUT_S)
