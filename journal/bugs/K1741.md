@@ -13,6 +13,6 @@
 **Cause:** No fix can exist. In one run, a proxy acknowledges a reply and drops it. In another, the client gets the reply and makes an equal call, whose first try the proxy drops.
 The routers receive the same bytes in both runs, but one retry must add nothing and the other must add a turn.
 
-**Test:** `tests/api/test_conversation_store.py::test_retry_on_a_pooled_connection_adds_nothing_twice`
+**Test:** `tests/api/test_conversation_store.py::test_retry_on_a_pooled_connection_adds_nothing_twice`, and `tests/sweep/test_operations.py::test_turn_is_appended_once_if_its_router_dies_before_the_reply`
 
 **Failed attempts:** Three versions guessed which call a retry repeats. Each gave calls another call's result ([K1740](K1740.md), [K1821](K1821.md), [K2395](K2395.md)), which is worse, and was removed.

@@ -205,6 +205,17 @@ def test_adopted_blocking_flex_request_runs_only_for_a_client(has_client):
         assert feed_events(state, events.Tick(0, False), now=100) == ["CommitOutcome"]
 
 
+@pytest.mark.parametrize("has_client", [False, True])
+def test_adopted_flex_turn_that_has_moved_completes_only_for_a_client(has_client):
+    policy, record = build_policy(Mode.BLOCKING, is_flex=True), Record("session", 2, None, 1)
+    state = RequestState(record, 4, 2 * REQUEST_TIMEOUT_S, policy, is_turn=True)
+    feed_events(state, events.Adopted(), events.Offered("a", 1), events.Committed(5))
+    assert feed_events(state, COMPLETED) == ["CheckReader"]
+    event = events.CompletionAllowed() if has_client else events.Tick(0, False)
+    assert feed_events(state, event, now=READER_TIMEOUT_S + 1) == ["CommitOutcome"]
+    assert state.failure == (None if has_client else failures.CLIENT_GONE)
+
+
 def test_search_that_avoids_nodes_starts_again_once():
     state = start_request()
     loss = create_loss(StopReason.ENGINE_FAILED)

@@ -7,7 +7,7 @@ import pytest
 from tests.support.expected_failures import expect_failure
 from tests.support.sweep import archive, batches, conversations, money, registry
 from tests.support.sweep.faults import Fault
-from tests.support.sweep.runner import list_faults, sweep_operation
+from tests.support.sweep.runner import list_faults, run_operation, sweep_operation
 
 STRIDE = int(os.environ.get("SWEEP_STRIDE", 3))
 """Each fault is applied to every `STRIDE`-th call. 1 gives the whole sweep."""
@@ -77,3 +77,14 @@ def list_cases():
 def test_operation_matches_its_model_after_a_fault(operation, fault, stride):
     violations = sweep_operation(operation, fault, stride)
     assert not violations, "\n".join(violations)
+
+
+@expect_failure("K1741: the retry of a call whose router dies after the commit is a new turn")
+@pytest.mark.parametrize(
+    "target", [conversations.CreateTurn.last_write, *conversations.CreateTurn.calls_before_reply]
+)
+def test_turn_is_appended_once_if_its_router_dies_before_the_reply(target):
+    class StrictTurn(conversations.CreateTurn):
+        last_write, calls_before_reply = None, ()
+
+    run_operation(StrictTurn, Fault.EXIT_AFTER, target)

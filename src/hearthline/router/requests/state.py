@@ -252,7 +252,8 @@ def _resume_request(state: RequestState, event: events.Adopted, now: float) -> E
         if state.policy.is_flex and is_unread and state.record.attempt == 1:
             state.phase, state.reader_seen_at = Phase.UNREAD, now + _UNREAD_TIMEOUT_S
             return ()
-        if state.policy.is_flex:  # No node tells a previous owner, where its client may still wait.
+        # No node tells a previous owner, where the client of flex work may still wait.
+        if state.policy.is_flex and not state.needs_recipient:
             state.needs_reader = False
         return _stop_previous_attempt(state, now)
     state.is_adopted, state.link_timeout_at = (
