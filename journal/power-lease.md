@@ -117,7 +117,7 @@ It computes its old work when it is continued, and the new watchdog does not hav
 | Continue it once the budget covers it alone | The first rule. Two engines drew 536 W under 420 W |
 | Wait for a budget that covers the other engines too | A home with power for one GPU would never release it. Not built |
 | Kill it | The restart loads a model, above the lease too. Not built |
-| **Reserve its watts, which the watchdog subtracts** | Chosen. The guard reserves only under a budget that covers the engine, so one that never fits costs the others nothing |
+| **Reserve its watts, which the watchdog subtracts** | Chosen. The guard reserves only under a budget that covers the engine, so one that never fits costs the others nothing. That took three corrections: [K2445](bugs/K2445.md), [K2561](bugs/K2561.md) and [K2562](bugs/K2562.md) |
 
 ## What failed
 

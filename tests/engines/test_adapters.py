@@ -499,6 +499,16 @@ async def test_input_that_a_projector_cannot_read_is_refused(
 
 
 @pytest.mark.parametrize(("kind", "model"), [("llama-server", "markers")])
+async def test_nul_that_the_template_escapes_is_accepted_beside_an_image(open_engine):
+    """K2564."""
+    tool = build_tool("save", build_object(text=STRING | {"description": "a\0b"}))
+    request = {"messages": [{"role": "user", "content": [build_image_part()]}], "tools": [tool]}
+    async with open_engine() as engine:
+        recorder = await run_call(engine, request | {"tool_choice": "none", "max_tokens": 1})
+    assert recorder.failure is None
+
+
+@pytest.mark.parametrize(("kind", "model"), [("llama-server", "markers")])
 async def test_image_reaches_the_model_beside_a_schema(open_engine):
     parts = [{"type": "text", "text": "Hi"}, *[build_image_part()] * 2]
     request = {

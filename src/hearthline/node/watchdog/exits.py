@@ -22,6 +22,7 @@ from msgspec.structs import replace
 
 from hearthline.node.config import EngineConfig, NodeConfig
 from hearthline.node.engine_record import EXITED_DIGEST, AgentPhase, EngineRecord, Phase
+from hearthline.node.interfaces import Panel
 from hearthline.node.panels.kinds import create_panel
 from hearthline.node.state_files import (
     AGENT_PID_FILE,
@@ -135,22 +136,27 @@ async def _guard_engines(
     while True:
         if list_unwatched()[0]:
             await asyncio.sleep(_TAKEOVER_TIME_S)
-        has_watchdog, engines = state = list_unwatched()
-        guarded = replace(config, engines=engines) if has_watchdog else config
-        if has_watchdog and all(r.phase == Phase.RUNNING for r in _map_owner_records(guarded)):
-            return engines
+        has_watchdog, engines = list_unwatched()
+        guarded = config
         if has_watchdog:
+            if not (suspended := _list_suspended(config, engines)):
+                return engines
+            for engine in (each for each in engines if each not in suspended):
+                _release_engine(map_engine_record(config.state_directory, engine))
+            guarded, engines = replace(config, engines=suspended), suspended
             keep_removed_engines(guarded)
         async with _enforce_lease(guarded, has_watchdog) as records:
             needed_at = read_lease_clock()
-            while list_unwatched() == state:
+            while list_unwatched() == (has_watchdog, engines):
                 await asyncio.sleep(_POLL_INTERVAL_S)
+                if has_watchdog and not all(map(_is_suspended, records)):
+                    break
                 live_records = list(filter(find_recorded_process, records))
                 is_suspended = any(record.phase != Phase.RUNNING for record in live_records)
                 if is_suspended or any(record.charged_count for record in live_records):
                     needed_at = read_lease_clock()
                 is_due = read_lease_clock() > needed_at + HIDDEN_WORK_TIMEOUT_S
-                if is_due or not live_records or (has_watchdog and not is_suspended):
+                if is_due or not live_records:
                     return tuple(each for each in engines if each in list_unwatched()[1])
 
 
@@ -162,14 +168,13 @@ async def _enforce_lease(
     runtime, directory = Runtime(read_lease_clock), config.state_directory
     engines = [create_engine(config, engine, runtime) for engine in config.engines]
     owner_engines = [engine for engine in engines if isinstance(engine, ExternalEngine)]
-    panel = create_panel(config, runtime)
+    other_paths = list_record_paths(directory) - {engine.record.path for engine in engines}
+    panel: Panel = ReducedPanel(create_panel(config, runtime), other_paths)
     if has_watchdog:
         records = [engine.record for engine in engines]
         for record in records:  # The last lease is the watchdog's, and no agent has these calls.
             record.lease_watts, record.uncancelled_count = 0.0, 0
         panel = ReservingPanel(panel, config.engines, records)
-    else:
-        panel = ReducedPanel(panel, list_record_paths(directory) - {e.record.path for e in engines})
     enforcer = Enforcer(
         config,
         runtime,
@@ -187,6 +192,18 @@ async def _enforce_lease(
         yield [engine.record for engine in owner_engines]
         for task in tasks:
             task.cancel()
+
+
+def _list_suspended(
+    config: NodeConfig, engines: tuple[EngineConfig, ...]
+) -> tuple[EngineConfig, ...]:
+    directory = config.state_directory
+    return tuple(each for each in engines if _is_suspended(map_engine_record(directory, each)))
+
+
+def _is_suspended(record: EngineRecord) -> bool:
+    """Return whether the process lives, and is suspended or still dropping its old work."""
+    return record.phase != Phase.RUNNING and find_recorded_process(record) is not None
 
 
 def _map_owner_records(config: NodeConfig) -> list[EngineRecord]:

@@ -18,7 +18,10 @@ from hearthline.runtime import read_lease_clock
 
 
 class ReservingPanel:
-    """The `Panel` for removed engines. It answers 0 W until the others have had their notice."""
+    """The `Panel` for removed, suspended engines. It reserves for each that the budget covers.
+
+    It answers 0 W until the other engines have had their notice.
+    """
 
     def __init__(
         self, panel: Panel, engines: Sequence[EngineConfig], records: Sequence[EngineRecord]
@@ -30,30 +33,31 @@ class ReservingPanel:
         ]
 
     async def watch_budget(self, handle_confirmation: ConfirmationHandler) -> None:
-        engines, usable_at = self._engines, math.inf
-        min_watts = compute_draw_watts(engines, [0] * len(engines))
-        min_watts += min(compute_work_watts(engine, 1) for engine in engines)
+        idle_watts = compute_draw_watts(self._engines, [0] * len(self._engines))
+        reserved_at: dict[int, float] = {}
 
         def reserve_watts(
             budget_watts: float, asked_at: float, announcement: Announcement | None = None
         ) -> None:
-            nonlocal usable_at
             now = read_lease_clock()
-            if now >= self._records[0].reserved_until:
-                usable_at = math.inf
-            if budget_watts >= min_watts:  # A lower budget stays with the other engines.
-                usable_at = min(usable_at, now + NOTICE_S)
-                for engine, record in zip(engines, self._records, strict=True):
+            for index, (engine, record) in enumerate(
+                zip(self._engines, self._records, strict=True)
+            ):
+                if now >= record.reserved_until:
+                    reserved_at.pop(index, None)
+                if budget_watts >= idle_watts + compute_work_watts(engine, 1):
+                    reserved_at.setdefault(index, now)
                     slot_count = max(1, record.slots or engine.slots, record.suspended_count)
                     record.reserved_watts = compute_draw_watts([engine], [slot_count])
                     record.reserved_until = now + HIDDEN_WORK_TIMEOUT_S
-            handle_confirmation(budget_watts if now >= usable_at else 0.0, asked_at, announcement)
+            is_usable = now >= max(reserved_at.values(), default=math.inf) + NOTICE_S
+            handle_confirmation(budget_watts if is_usable else 0.0, asked_at, announcement)
 
         await self._panel.watch_budget(reserve_watts)
 
 
 class ReducedPanel:
-    """The `Panel` for a home's present engines. `record_paths` belong to all others."""
+    """A `Panel` without the watts that the engines of `record_paths` have reserved."""
 
     def __init__(self, panel: Panel, record_paths: set[Path]) -> None:
         self._panel, self._record_paths = panel, record_paths

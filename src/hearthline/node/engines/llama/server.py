@@ -184,8 +184,8 @@ class LlamaServerAdapter(TemplateAdapter):
             replace_texts(request, check_text)
         return next(iter(fields), None)
 
-    def _check_projector_input(self, request: JsonObject) -> None:
-        if field := self._find_truncated_field(request):
+    def _check_projector_input(self, request: JsonObject, *, may_have_nul: bool = True) -> None:
+        if may_have_nul and (field := self._find_truncated_field(request)):
             raise create_refusal(
                 f"`{field}` has a NUL character, which llama-server cannot read in this request"
             )
@@ -233,7 +233,7 @@ class LlamaServerAdapter(TemplateAdapter):
             tokens = (await self._query_engine("/tokenize", Tokens, body)).tokens
             return RawPrompt(self._remove_escapes(tokens), text)
         if media := list(map(_get_base64_data, list_media_parts(request))):
-            self._check_projector_input(request)
+            self._check_projector_input(request, may_have_nul="\0" in text)
             return RawPrompt({"prompt_string": text, "multimodal_data": media}, text)
         return RawPrompt(text, text)
 
