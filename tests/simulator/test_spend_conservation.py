@@ -556,6 +556,59 @@ def test_polled_answer_that_awaits_its_reader_completes():
     assert tenant.run(send_traffic) == MAX_REQUEST_CENTS
 
 
+def test_answer_that_awaits_its_reader_can_be_continued():
+    """K2576."""
+    tenant = SpendingTenant(1, limit_cents=10)
+
+    async def send_traffic():
+        await tenant.send_request(MAX_TOKENS, "north-router-0", "unread without key")
+        await asyncio.sleep(12)
+        await tenant.send_request(1, "north-router-1", previous_response_id=tenant._unread_ids[0])
+
+    tenant.run(send_traffic)
+    assert tenant.codes == {None: 1}
+
+
+def test_unread_output_of_adopted_streams_stops_no_request():
+    """K2575. After their last client, they generate 96 cents that are never billed."""
+    tenant = SpendingTenant(1, limit_cents=100)
+    fleet, body = tenant.fleet, {"model": MODEL, "input": "hi", "fake_output_tokens": 3000}
+
+    async def send_traffic():
+        request_ids = [await close_stream(fleet, "north-router-0", body, None) for _ in range(8)]
+        fleet.restart_router("north-router-0")
+        await asyncio.sleep(3)
+        calls = (
+            fleet.call("north-router-1", "GET", f"responses/{e}?stream=true") for e in request_ids
+        )
+        resumes = asyncio.gather(*calls)
+        await asyncio.sleep(1)
+        for exchange in list(fleet.exchanges):
+            exchange.disconnect()
+        await resumes
+        await tenant.send_request(2400, "south-router-0", "stream", max_output_tokens=None)
+
+    assert tenant.run(send_traffic) < 60
+    assert tenant.codes == {None: 1}
+
+
+def test_deleted_answers_stop_no_request():
+    """K2577. The deleted answers would have cost 84 cents."""
+    tenant = SpendingTenant(1, limit_cents=100)
+    fleet, body = tenant.fleet, {"model": MODEL, "input": "hi", "fake_output_tokens": 2100}
+
+    async def send_traffic():
+        request_ids = [await close_stream(fleet, "north-router-0", body, str(e)) for e in range(4)]
+        await asyncio.sleep(44)
+        await tenant.send_requests(10, 0.3, ["stream"], 1600, max_output_tokens=None)
+        await asyncio.sleep(10)
+        for request_id in request_ids:
+            await fleet.call_until_success("north-router-0", "DELETE", f"responses/{request_id}")
+
+    assert tenant.run(send_traffic) < 50
+    assert tenant.codes == {None: 3}
+
+
 def test_closed_streams_far_below_the_limit_complete():
     tenant = SpendingTenant(1, limit_cents=2000)
 

@@ -145,11 +145,10 @@ def compute_payment(
 def _is_held(bill: Bill) -> bool:
     """Return whether spend limits count the whole answer, so that it can always be fetched.
 
-    A failure's tokens cannot be fetched, so its first record has all that were delivered.
+    A failure's tokens cannot be fetched.
     """
-    if bill.delivery.is_erased and not bill.summary.ordered_tokens:
-        return False
-    return bill.summary.is_completion or not bill.first_record
+    summary = bill.summary
+    return summary.is_completion and bool(summary.ordered_tokens or not bill.delivery.is_erased)
 
 
 def _compute_delivered_cost(bill: Bill) -> int:

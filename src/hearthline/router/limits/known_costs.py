@@ -15,6 +15,8 @@ _MAX_REPORT_DELAY_S = 2.0
 _RUNNING_TIMEOUT_S = 1.5
 """A running request no longer counts after this long without a report."""
 _RETENTION_S = 60.0
+_UNREAD_RETENTION_S = 6.0
+"""By then the polls have an unread answer, and only they can show its delete."""
 _MAX_POLL_COUNT = 64
 _SUM_AGE_PER_REQUEST_S = 2e-5
 """Limits the share of CPU time that `compute_total` takes for many requests."""
@@ -75,10 +77,15 @@ class KnownCosts:
     def has_delivery(self, request_id: str) -> bool:
         return request_id in self._requests
 
-    def add_delivery(self, request_id: str, cost: int, now: float) -> None:
+    def add_delivery(
+        self, request_id: str, cost: int, now: float, *, is_unread: bool = False
+    ) -> None:
         """Count `cost`, which is billed after `now`. A repeat changes nothing."""
         if request_id not in self._requests:
-            self._requests[request_id] = _RequestCost(now + _MAX_REPORT_DELAY_S, cost, now, True)
+            reported_at = now + _UNREAD_RETENTION_S - _RETENTION_S if is_unread else now
+            self._requests[request_id] = _RequestCost(
+                now + _MAX_REPORT_DELAY_S, cost, reported_at, True
+            )
             self._total += cost
 
     def add_stream(self, reservation_id: int, cost: int, now: float) -> None:

@@ -197,6 +197,7 @@ class RunningCosts:
             reservation.reservation_id,
             _has_excess(request, reservation, token_count),
             is_running=not summary,
+            is_unread=bool(summary and _is_unread(request, summary)),
         )
         quotas = await self._holder.admit_cost(reservation.tenant, cost)
         kinds = (each.get_scope_kind(reservation.key_id) for each in quotas)
@@ -234,11 +235,18 @@ def _is_followed(request: OwnedRequest) -> bool:
     return state.phase is Phase.RUNNING and not state.failure and _has_open_stream(request)
 
 
+def _is_unread(request: OwnedRequest, summary: OutcomeSummary) -> bool:
+    """Return whether a delete could still make the rest of a completion free."""
+    return not (request.readers.waiters or summary.ordered_tokens)
+
+
 def _compute_known_cost(request: OwnedRequest, summary: OutcomeSummary) -> int:
-    """Return the cost of a finished request, or a lower bound if it has relayed nothing."""
-    if summary.is_completion or request.relayed_token_count:
-        return summary.compute_max_cost()
-    return summary.rates.compute_cost(0, 0, summary.ordered_tokens) if summary.rates else 0
+    """Return the least that a finished request is billed."""
+    total, token_count = summary.total, max(request.relayed_token_count, summary.ordered_tokens)
+    if summary.is_completion and not _is_unread(request, summary):
+        token_count = total.completion_tokens
+    counts = total.prompt_tokens, total.cached_tokens, min(token_count, total.completion_tokens)
+    return summary.rates.compute_cost(*counts) if summary.rates and token_count else 0
 
 
 def _predict_tokens(request: OwnedRequest, duration_s: float) -> int:

@@ -71,6 +71,8 @@ class UnreservedCost(msgspec.Struct, frozen=True):
     """Whether its output has outgrown its reservation."""
     is_running: bool
     """Whether a stream is opening, whose further cost the owner will report."""
+    is_unread: bool
+    """Whether a delete can free the cost."""
 
 
 ADMIT_COST = FirstRouterMethod[UnreservedCost, list[Quota]](
@@ -155,7 +157,9 @@ class SpendCoordinator:
             if request.is_running:
                 ledger.known_costs.add_stream(request.reservation_id, request.cost_nano_usd, now)
             else:
-                ledger.known_costs.add_delivery(request_id, request.cost_nano_usd, now)
+                ledger.known_costs.add_delivery(
+                    request_id, request.cost_nano_usd, now, is_unread=request.is_unread
+                )
         return reached_quotas
 
     async def _open_ledgers(self, quotas: Iterable[Quota]) -> None:

@@ -60,6 +60,7 @@ from hearthline.router.requests.interfaces import (
 )
 from hearthline.runtime import Runtime
 
+_PARENT_WAIT_S = 0.2
 _MAX_ORDINARY_READ_COUNT = MAX_CONCURRENT_READS // 2
 _INPUT_NOT_STORED = Failure(
     404, "item_not_found", "The request's input was not stored, as with `store: false`."
@@ -73,6 +74,7 @@ class CallTurnReader:
         self, service: RequestService, request: Request, tenant: str, runtime: Runtime
     ) -> None:
         self.is_flex = False
+        self.parent_id: str | None = None
         self.check_budget = request.call.check_budget
         self.get_wall_time = runtime.get_wall_time
         self._service = service
@@ -108,6 +110,9 @@ class CallTurnReader:
     async def read_state(self, response_id: str) -> PartialOutput | Outcome:
         key = prove_key(self._service, self._request)
         state = await self._service.read_output(self._tenant, response_id, key)
+        if isinstance(state, PartialOutput) and response_id == self.parent_id:
+            with contextlib.suppress(RequestError):  # It may only await a reader.
+                state = await self._service.fetch(self._tenant, response_id, _PARENT_WAIT_S, key)
         hold_state(self._request, state)
         return state
 
@@ -136,6 +141,7 @@ class _Input:
     def _parse_body(self, call: Call, reader: CallTurnReader, body: bytes) -> None:
         options = parse_options(fields := decode_body(body))
         reader.is_flex = options.service_tier == "flex"
+        reader.parent_id = options.previous_response_id
         self.is_streaming = bool(options.stream)
         self.is_truncated = options.truncation == "auto"
         self.is_stored, self.is_prewarm = options.store is not False, options.is_prewarm
