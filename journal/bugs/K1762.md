@@ -4,7 +4,7 @@
 
 **Rank:** 3
 
-**Issue:** A rollout does not test a GPU that its home's budget does not cover, even alone. Nor does it compare the speed of one that gets no power for 60 s after the trial
+**Issue:** With power for only some GPUs, a rollout does not test one that has completed no request under the old agent, or that the budget does not cover even alone. Nor does it compare the speed of one that gets no power for 60 s after the trial
 
 **Workaround:** Start with homes that have power for all GPUs
 
@@ -20,6 +20,6 @@
 
 **Cost:** Such a home takes no new work, and keeps its permit, while its first GPU's streams end.
 
-**Why it remains:** A test of a GPU that the budget does not cover would exceed the lease. A probe of its speed looks like a customer's request to the agent, so it could take the power only by cutting a stream.
+**Why it remains:** A test of a GPU that the budget does not cover would exceed the lease. One that has never served may be broken, and must not fail the new profile. A probe of its speed looks like a customer's request to the agent, so it could take the power only by cutting a stream.
 
 **Failed attempts:** Waiting for such a GPU was the first rule. The home kept its permit for the whole `--trial-s`, and passed untested all the same. Waiting without a limit would let one home's budget stop a rollout.

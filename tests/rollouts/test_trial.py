@@ -119,9 +119,10 @@ async def test_busy_gpu_gives_its_power_to_one_that_the_trial_has_not_tested(
     assert list_usable_indexes() == [0, 1]
 
 
+@pytest.mark.parametrize("is_loaded", [True, False])
 @with_home(gpu_count=2, engine_keys={"watts_per_slot": 0, "active_watts": 300})
-async def test_busy_gpu_yields_for_as_long_as_its_streams_last(home):
-    """K1762."""
+async def test_busy_gpu_yields_for_as_long_as_its_streams_last(home, is_loaded):
+    """K1762. A managed engine needs the power for its load too (K2563)."""
     ledger = home.agent.ledger
     home.panel.budget_watts = 2 * IDLE_WATTS + 300
     ledger.trial = TrialPower(ledger.gpus, (0, 1))
@@ -129,13 +130,17 @@ async def test_busy_gpu_yields_for_as_long_as_its_streams_last(home):
     for request_id in "ab":
         home.router.start_attempt(request_id)
         home.engine.calls[-1].emit_text()
+    ledger.gpus[1].is_healthy = is_loaded
     home.engine.calls[0].finish()
     for _ in range(2 * int(YIELD_TIMEOUT_S)):
         await asyncio.sleep(1)
         home.engine.calls[1].emit_text()
         assert ledger.get_allowed_slots(home.runtime.get_time()) == [0, 0]
     home.engine.calls[1].finish()
-    assert [bool(n) for n in ledger.get_allowed_slots(home.runtime.get_time())] == [False, True]
+    assert [bool(n) for n in ledger.get_allowed_slots(home.runtime.get_time())] == [
+        False,
+        is_loaded,
+    ]
 
 
 def test_trial_neither_passes_nor_fails_while_a_gpu_yields_its_power():
@@ -145,7 +150,9 @@ def test_trial_neither_passes_nor_fails_while_a_gpu_yields_its_power():
     second.completed_count, second.allowed_slots = 0, 0
     trial.record_time(11, status, Directive("", is_linked=True))
     assert (trial.has_passed(status), trial.find_failure(status, {})) == (False, None)
-    first.used_slots, second.allowed_slots = 0, 1
+    first.used_slots = 0
+    assert not trial.has_passed(status)
+    second.allowed_slots = 1
     assert not trial.has_passed(status)
     second.completed_count = 1
     assert trial.has_passed(status)

@@ -77,7 +77,8 @@ async def _run_agent(
     clients = [HttpEngine(*pair, runtime) for pair in zip(config.engines, records, strict=True)]
     agent, engines = _create_agent(config, records, clients, runtime, network)
     if config.releases_directory and (trial := load_state(config.releases_directory).trial):
-        agent.ledger.trial = TrialPower(agent.ledger.gpus, trial.serving_gpu_indexes)
+        indexes = [i for i in trial.serving_gpu_indexes if i not in trial.failed_gpu_indexes]
+        agent.ledger.trial = TrialPower(agent.ledger.gpus, indexes)
     runtime.spawn_task(watch_pauses(agent, runtime))
     agent.links.restore_directories(load_directories(config.state_directory))
     agent.home_calls = home_calls = HomeCalls(config, logs, runtime)

@@ -31,7 +31,7 @@ class TrialPower:
             return False
         tested_gpus = [each for each in self._gpus if each.completed_count]
         is_needed = any(
-            not each.completed_count and each.is_available(now)
+            not each.completed_count  # An unavailable engine may need the power for its load.
             for each in self._expected_gpus
             if is_covered(each) and not is_covered(each, *tested_gpus)
         )

@@ -73,6 +73,7 @@ class Trial:
             and any(gpu.completed_count for gpu in status.gpus)
             and not (self._list_new_failures(status) or self._list_untested_gpus(status))
             and not _is_yielding_power(status)
+            and any(gpu.allowed_slots for gpu in status.gpus)  # Else the next GPU is yet to load.
         )
 
     def record_time(
