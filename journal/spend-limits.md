@@ -89,7 +89,7 @@ These are single runs of independent model-written reproductions, with real rout
 | Old holders with an upgraded coordinator | 10 | | 10 |
 
 `tests/simulator/test_spend_conservation.py` checks both sides with random traffic, restarts and outages.
-In 48 further simulations with a mix of all request kinds and up to three kills or pauses, no limit was exceeded by more than the costliest request. Whenever a request had failed, at least 97% of the limit was billed.
+In 48 further simulations with a mix of all request kinds and up to three kills or pauses, with cancels and late streams, no limit was exceeded by more than one request for each metro. Whenever a request had failed, the whole limit was billed.
 
 ## Costs
 

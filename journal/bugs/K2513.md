@@ -12,6 +12,6 @@
 
 **Fix:** It waits like any other, and the router confirms it to the node early.
 
-**Cost:** If its router fails during that wait, the request moves and is generated again.
+**Cost:** If its router fails during that wait, the request moves, is generated again, and then holds the limit as in [K1665](K1665.md).
 
 **Test:** `tests/simulator/test_spend_conservation.py::test_closed_streams_with_large_events_hold_neither_the_limit_nor_their_home`

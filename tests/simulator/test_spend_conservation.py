@@ -609,6 +609,23 @@ def test_deleted_answers_stop_no_request():
     assert tenant.codes == {None: 3}
 
 
+def test_drain_does_not_move_a_large_answer_that_awaits_its_reader(monkeypatch):
+    """K2579."""
+    monkeypatch.setattr("hearthline.router.requests.driver._MAX_RETAINED_TOKEN_BYTES", 1)
+    tenant = SpendingTenant(1, limit_cents=10)
+
+    async def send_traffic():
+        await tenant.send_request(MAX_TOKENS, "north-router-0", "unread without key")
+        await asyncio.sleep(9)
+        await tenant.fleet.cluster.drain("router", "north-router-0")
+        await asyncio.sleep(60)
+        path = f"responses/{tenant._unread_ids.pop()}"
+        response = await tenant.fleet.call_until_success("north-router-1", "GET", path)
+        assert response["status"] == "cancelled"
+
+    tenant.run(send_traffic)
+
+
 def test_closed_streams_far_below_the_limit_complete():
     tenant = SpendingTenant(1, limit_cents=2000)
 

@@ -70,6 +70,8 @@ class OwnedRequest:
         """Resolves to the submitter's refusal, or to None for the acknowledgement."""
         self.is_submitter_expected = False
         """Whether the submitter of an acknowledged foreground request has yet to start reading."""
+        self.has_only_output = False
+        """Whether the node has dropped the output, so that an adopter would generate it again."""
         self.context = context = RequestContext(
             dependencies, work, state, permit, self._apply_effect
         )
@@ -264,6 +266,7 @@ class OwnedRequest:
         if self.readers.waiters or self.is_submitter_expected or is_delivered_by_commit:
             self.handle_event(events.CompletionAllowed())
         elif attempt and attempt.output_bytes > _MAX_RETAINED_TOKEN_BYTES * attempt.token_count:
+            self.has_only_output = True
             attempt.node.link.send(Confirm(self.info.request_id, self.state.record.attempt))
 
     def _end_hold(self, effect: events.AnnounceRelease | events.Close, now: float) -> None:

@@ -41,10 +41,11 @@ class RequestTable:
         return sum(len(request.readers.streams) for request in self.by_id.values())
 
     def has_clients(self) -> bool:
-        """Return whether any client waits for one of the requests."""
+        """Return whether any client waits for one of the requests, or may return for its output."""
         return any(
             request.readers.waiters
             or request.is_submitter_expected
+            or request.has_only_output
             or not request.state.is_answered
             for request in self.by_id.values()
         )
