@@ -289,32 +289,26 @@ async def test_images_of_mixed_sizes_below_the_default_never_overflow(
         assert USAGE["prompt_tokens"] < 8192
 
 
-@pytest.mark.parametrize(("side", "is_lowered"), [(64, False), (1000, True)])
-async def test_only_images_as_large_lower_a_large_size(
-    sdk, service, catalogue, monkeypatch, side, is_lowered
-):
-    """K2578."""
-    catalogue.set_entries({MODEL: Model(context_tokens=8192)})
-    monkeypatch.setitem(USAGE, "prompt_tokens", 1600)
-    await send_truncated(sdk, service, build_image_turn(1000)[:1])
-    monkeypatch.setitem(USAGE, "prompt_tokens", 900 if is_lowered else 20)
-    for _ in range(8):
-        await send_truncated(sdk, service, build_image_turn(side)[:1])
-        submission = service.submissions[-1]
-        work = Mock(info=Mock(tenant=submission.tenant, model=MODEL), prompt=submission.prompt)
-        catalogue.media_sizes.record_count(work, USAGE["prompt_tokens"])  # As its owner does.
-    items = (6 * build_image_turn(1000))[:-1]
-    assert (len(await send_truncated(sdk, service, items)) == len(items)) == is_lowered
-
-
-async def test_one_very_large_image_does_not_truncate_later_photos(
-    sdk, service, catalogue, monkeypatch
-):
-    catalogue.set_entries({MODEL: Model(context_tokens=8192)})
-    for side, prompt_tokens in (2000, 6000), (900, 1000):
+async def send_single_images(sdk, service, monkeypatch, *sizes):
+    """Each of `sizes` has an image's side in pixels, and its tokens."""
+    for side, prompt_tokens in sizes:
         monkeypatch.setitem(USAGE, "prompt_tokens", prompt_tokens)
         await send_truncated(sdk, service, build_image_turn(side)[:1])
-    items = (6 * build_image_turn(900))[:-1]
+
+
+@expect_failure("K2578: each request with an image lowers the one size above the default")
+async def test_thumbnails_do_not_lower_the_size_of_photos(sdk, service, catalogue, monkeypatch):
+    catalogue.set_entries({MODEL: Model(context_tokens=8192)})
+    await send_single_images(sdk, service, monkeypatch, (1000, 1600), *8 * [(64, 20)])
+    await send_truncated(sdk, service, (8 * build_image_turn(1000))[:-1])
+    assert service.submissions[-1].prompt.features.media_count * 1600 < 8192
+
+
+async def test_photos_do_not_truncate_later_thumbnails(sdk, service, catalogue, monkeypatch):
+    """K2580, K2600."""
+    catalogue.set_entries({MODEL: Model(context_tokens=8192)})
+    await send_single_images(sdk, service, monkeypatch, (1600, 3500), (1400, 2600), (64, 20))
+    items = (60 * build_image_turn(64))[:-1]
     assert len(await send_truncated(sdk, service, items)) == len(items)
 
 

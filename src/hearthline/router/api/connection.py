@@ -69,8 +69,8 @@ class Request(msgspec.Struct):
     """The outcome that the call reports, or the error that has ended its stream."""
     key: KeyProof | None = None
     """The result of `prove_key`, once that has been called."""
-    truncated_prompt: tuple[Prompt, tuple[int, float]] | None = None
-    """A truncated prompt with media, without its body, and the range of its images' pixels."""
+    truncated_prompt: tuple[Prompt, int] | None = None
+    """A truncated prompt with media, without its body, and the pixels of its smallest image."""
     progress: StreamProgress = msgspec.field(default_factory=StreamProgress)
 
 

@@ -1,7 +1,7 @@
 """The tokens of a tenant's images and clips, which only an engine can count."""
 
 import math
-from typing import NamedTuple
+from typing import NamedTuple, TypeVar
 
 from hearthline.journal.records import Prompt, Work
 from hearthline.router.placement.prompts import MEDIA_TOKENS
@@ -19,29 +19,29 @@ _DECAY_FACTOR = 0.9
 _MAX_ENTRY_COUNT = 10_000
 
 
-class _Size(NamedTuple):
-    """The most tokens of an image of up to `pixel_count` pixels, which is 0 if it is unknown."""
+_Size = TypeVar("_Size")
 
-    pixel_count: float
+
+class _SmallSize(NamedTuple):
+    """No image of up to `pixel_count` pixels has more than `token_count` tokens."""
+
+    pixel_count: int
     token_count: float
-
-
-_DEFAULT_SIZE = _Size(0, _DEFAULT_TOKENS)
 
 
 class MediaSizes:
     """The sizes that this router's requests have shown, by tenant and model."""
 
     def __init__(self) -> None:
-        self._large_sizes: dict[tuple[str, str], _Size] = {}
-        """The sizes above the default. Each applies to all media without a small size."""
-        self._small_sizes: dict[tuple[str, str], _Size] = {}
+        self._token_counts: dict[tuple[str, str], float] = {}
+        """The sizes above the default."""
+        self._small_sizes: dict[tuple[str, str], _SmallSize] = {}
 
     def estimate_max_tokens(
         self, tenant: str, model: str, prompt: Prompt, max_pixel_count: float = math.inf
     ) -> int:
         """Return the most tokens that `prompt` is likely to have, without its template's."""
-        media_tokens = self._large_sizes.get((tenant, model), _DEFAULT_SIZE).token_count
+        media_tokens = self._token_counts.get((tenant, model), _DEFAULT_TOKENS)
         small = self._small_sizes.get((tenant, model))
         if small and max_pixel_count <= small.pixel_count:
             media_tokens = small.token_count
@@ -52,49 +52,33 @@ class MediaSizes:
         """Learn from a prompt whose media are images of at least `min_pixel_count` pixels."""
         key, prompt = (work.info.tenant, work.info.model), work.prompt
         media_tokens = prompt_tokens - count_text_tokens(prompt) / MAX_ESTIMATE_RATIO
-        size = _Size(min_pixel_count, _SAFETY_FACTOR * media_tokens / prompt.features.media_count)
-        if 0 < size.token_count < self._large_sizes.get(key, _DEFAULT_SIZE).token_count:
+        size = _SmallSize(
+            min_pixel_count, _SAFETY_FACTOR * media_tokens / prompt.features.media_count
+        )
+        if 0 < size.token_count < _DEFAULT_TOKENS:
             sizes = size, self._small_sizes.pop(key, size)
             best = max(sizes, key=lambda each: (each.pixel_count, -each.token_count))
             _add_entry(self._small_sizes, key, best)
 
-    def record_count(self, work: Work, prompt_tokens: int, max_pixel_count: float = 0) -> None:
-        """Only a prompt with a `max_pixel_count` as large as the earlier images lowers the size."""
-        self._record_sample(work, prompt_tokens, _SAFETY_FACTOR, max_pixel_count)
+    def record_count(self, work: Work, prompt_tokens: int) -> None:
+        self._record_sample(work, prompt_tokens, _SAFETY_FACTOR)
 
     def record_overflow(self, work: Work, context_tokens: int) -> None:
         """Raise the size if the estimate had fitted the context that an engine found too small."""
         info = work.info
         self._small_sizes.pop((info.tenant, info.model), None)
         if self.estimate_max_tokens(info.tenant, info.model, work.prompt) <= context_tokens:
-            self._record_sample(work, context_tokens, _OVERFLOW_FACTOR, 0)
+            self._record_sample(work, context_tokens, _OVERFLOW_FACTOR)
 
-    def record_pixels(self, work: Work, max_pixel_count: float) -> None:
-        """Attribute a large size of unknown origin to the images of `work`."""
-        key = work.info.tenant, work.info.model
-        if (
-            (size := self._large_sizes.get(key))
-            and not size.pixel_count
-            and max_pixel_count < math.inf
-        ):
-            self._large_sizes[key] = _Size(max_pixel_count, size.token_count)
-
-    def _record_sample(
-        self, work: Work, prompt_tokens: int, factor: float, max_pixel_count: float
-    ) -> None:
+    def _record_sample(self, work: Work, prompt_tokens: int, factor: float) -> None:
         if not (media_count := work.prompt.features.media_count):
             return
-        key = work.info.tenant, work.info.model
+        key, counts = (work.info.tenant, work.info.model), self._token_counts
         text_tokens = count_text_tokens(work.prompt) / _MIN_ESTIMATE_RATIO
-        sample = min(factor * (prompt_tokens - text_tokens) / media_count, _MAX_TOKENS)
-        size = self._large_sizes.pop(key, _DEFAULT_SIZE)
-        known_count = max_pixel_count if max_pixel_count < math.inf else 0
-        if sample >= size.token_count:
-            size = _Size(known_count, sample)
-        elif max_pixel_count and max_pixel_count >= size.pixel_count:
-            size = _Size(size.pixel_count, max(sample, _DECAY_FACTOR * size.token_count))
-        if size.token_count > _DEFAULT_TOKENS:
-            _add_entry(self._large_sizes, key, size)
+        sample = factor * (prompt_tokens - text_tokens) / media_count
+        token_count = min(max(sample, _DECAY_FACTOR * counts.pop(key, 0.0)), _MAX_TOKENS)
+        if token_count > _DEFAULT_TOKENS:
+            _add_entry(counts, key, token_count)
 
 
 def _add_entry(sizes: dict[tuple[str, str], _Size], key: tuple[str, str], size: _Size) -> None:

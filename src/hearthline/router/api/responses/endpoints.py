@@ -235,8 +235,8 @@ class ResponsesEndpoints(Endpoints):
         if kept_messages and not isinstance(result, Refusal):
             prompt = result[0].prompt
             if prompt.features.media_count:
-                pixel_range = call.run_parser(lambda: measure_images(kept_messages))
-                request.truncated_prompt = replace(prompt, body=b"", prefixes=[]), pixel_range
+                min_pixel_count, _ = call.run_parser(lambda: measure_images(kept_messages))
+                request.truncated_prompt = replace(prompt, body=b"", prefixes=[]), min_pixel_count
         if own_input.has_reads and not isinstance(result, Refusal):
             submission, is_streaming = result
             if listed_turn:

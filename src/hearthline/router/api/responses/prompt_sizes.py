@@ -81,18 +81,15 @@ class PromptSizes:
                 low = middle + 1
         fields["messages"] = select_messages(messages, starts[low])
 
-    def record_outcome(
-        self, prompt: Prompt, pixel_range: tuple[int, float], outcome: Outcome
-    ) -> bool:
+    def record_outcome(self, prompt: Prompt, min_pixel_count: int, outcome: Outcome) -> bool:
         """Learn the size of the media of a truncated `prompt`, which another metro may have run.
 
         Return whether it has overflowed, after which the next truncation drops more.
         """
         info, sizes = outcome.info, self._catalogue.media_sizes
-        min_pixel_count, max_pixel_count = pixel_range
         if outcome.usage:
             prompt_tokens = msgspec.json.decode(outcome.usage).get("prompt_tokens", 0)
-            sizes.record_count(Work(info, prompt), prompt_tokens, max_pixel_count)
+            sizes.record_count(Work(info, prompt), prompt_tokens)
             if min_pixel_count:
                 sizes.record_small_images(Work(info, prompt), prompt_tokens, min_pixel_count)
         if not (outcome.failure and outcome.failure.code == "context_length_exceeded"):
@@ -100,7 +97,6 @@ class PromptSizes:
         with contextlib.suppress(RequestError):  # The model may have been removed.
             if context_tokens := self._catalogue.get_truncation_tokens(info.model):
                 sizes.record_overflow(Work(info, prompt), context_tokens)
-                sizes.record_pixels(Work(info, prompt), max_pixel_count)
                 return True
         return False
 
