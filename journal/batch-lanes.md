@@ -43,8 +43,15 @@ Checksums are in the file's record instead of in the parts, so routers of 0.9.0 
 
 A test suite started on the same machine during the run of 80 s. The second row also has the release's other changes. The full scenario was not run again.
 
-After the later fixes, the same benchmark on four busy cores gave 107 and 119 lines a second, against 125 and 119 for release 0.9.0. The routers used 9.1 and 8.4 ms of CPU time a line, against 7.5 and 7.9.
-In the simulator, 2,000 lines take 37.8 s instead of 37.5, and 14% more function calls in the routers, spread over many modules. So batches are slower where routers lack CPU time.
+Release 0.10.0 is slower ([K2482](bugs/K2482.md)). These are three alternating runs each, on five reserved cores of a busy machine:
+
+| | Time | Lines a second | Idle slots used | Routers' CPU time |
+|---|---|---|---|---|
+| Release 0.9.0 | 55, 52 and 59 s | 182, 192 and 169 | 66, 64 and 59% | 66, 65 and 72 s |
+| Release 0.10.0 | 65, 69 and 62 s | 154, 145 and 161 | 55, 52 and 59% | 77, 72 and 78 s |
+
+On four cores that other work shared, 0.9.0 took 53, over 84 and 78 s, and 0.10.0 took 63, 65 and 75 s.
+In the simulator, 3,000 lines take 35.8 s in both. The routers make 979 function calls a line instead of 868, and no function adds more than 7. Calls of the journal grow by 2%.
 
 ## Expiry and the limit on results, on real processes
 
