@@ -50,6 +50,7 @@ Release 0.10.0 is slower ([K2482](bugs/K2482.md)). These are three alternating r
 | Release 0.9.0 | 55, 52 and 59 s | 182, 192 and 169 | 66, 64 and 59% | 66, 65 and 72 s |
 | Release 0.10.0 | 65, 69 and 62 s | 154, 145 and 161 | 55, 52 and 59% | 77, 72 and 78 s |
 
+In the run of 69 s, all lines had started after 55 s, and the last few then took about 15 s, for an unknown reason.
 On four cores that other work shared, 0.9.0 took 53, over 84 and 78 s, and 0.10.0 took 63, 65 and 75 s.
 In the simulator, 3,000 lines take 35.8 s in both. The routers make 979 function calls a line instead of 868, and no function adds more than 7. Calls of the journal grow by 2%.
 
