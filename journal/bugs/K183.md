@@ -26,5 +26,6 @@ Above 80% of the quota, an archived outcome leaves the journal as soon as it is 
 **Cost:** Flex work that waits past its deadline for space fails with `no_capacity`. A small journal limits a tenant's concurrent flex requests: without a token limit, and with a context of
 32,768 tokens, to about 1,300 for each GiB of quota, or 160 with `logprobs`.
 
-**Failed attempts:** None was run for interactive requests. They cannot wait, so the same reservation would refuse them on a journal that has room for their actual outputs.
+**Failed attempts:** A prototype reserved each interactive request's longest output at its admission, as flex requests do. In the test, the other tenant was then never refused.
+But on the same journal of 1.2 MB, still empty, 21 of a burst of 24 requests with answers of 10 tokens got 503, against none. Such requests cannot wait, and plain use is far more common than the bug, so it was not kept.
 At admission, a burst of short answers and one of long answers look the same. Failing the long ones later would break the promise that accepted requests finish.
