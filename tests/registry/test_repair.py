@@ -20,6 +20,7 @@ from hearthline.testbed.scenario import Metro
 from hearthline.testbed.simulator.credentials import ROOT_SIGNING_KEY
 from hearthline.testbed.simulator.objects import MemoryObjectStore
 from hearthline.testbed.simulator.scheduler import ProcessState
+from tests.support.expected_failures import check_setup, expect_failure
 from tests.support.journal_simulation import call_router, restore_database, run_script
 from tests.support.registry import (
     OPERATOR_KEY,
@@ -256,6 +257,39 @@ def test_router_without_its_journal_refuses_a_key_once_that_is_revoked(monkeypat
         await asyncio.sleep(10)
         for api_key, key_hash in zip(api_keys, key_hashes, strict=True):
             assert check_key(cluster, cut_off_id, api_key) == 200
+            await commit_change(cluster, first_id, RevokeKey(key_hash))
+            assert check_key(cluster, cut_off_id, api_key) == 401
+
+    run_script(cluster, run_steps)
+
+
+@expect_failure("K2617: an unchanged roster is not stored in a new journal")
+def test_router_without_its_journal_refuses_a_revoked_key_after_a_bootstrap(monkeypatch):
+    cluster = create_cluster()
+    first_id, cut_off_id, _ = cluster.routers
+    api_keys = [f"hl-key{index}" for index in range(8)]
+
+    async def fail_call(*_):
+        await asyncio.sleep(0.1)
+        raise StoreUnavailableError("cut off")
+
+    async def replace_and_lose_journal(router):
+        stored_roster = StoredRoster(router.store, Roster(cut_off_id, router.config.link_address))
+        await stored_roster.merge_copies()
+        (journal,) = cluster.journals.values()
+        restore_database(journal.database, {})
+        await asyncio.sleep(10)
+        await stored_roster.merge_copies()
+        store = router.storage.migrated_store.inner_store
+        monkeypatch.setattr(store, "transact", lambda _: asyncio.ensure_future(fail_call()))
+
+    async def run_steps():
+        key_hashes = list(map(hash_secret, api_keys))
+        await commit_change(cluster, first_id, *(AddKey("tenant", each) for each in key_hashes))
+        await call_router(cluster, cut_off_id, replace_and_lose_journal)
+        await asyncio.sleep(10)
+        for api_key, key_hash in zip(api_keys, key_hashes, strict=True):
+            check_setup(check_key(cluster, cut_off_id, api_key) == 200, "status 200 for api_key")
             await commit_change(cluster, first_id, RevokeKey(key_hash))
             assert check_key(cluster, cut_off_id, api_key) == 401
 
