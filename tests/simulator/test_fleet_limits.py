@@ -113,6 +113,30 @@ def test_limit_per_minute_survives_a_restart_of_its_holder_and_coordinator():
     assert 0.9 <= measure_share(fleet, "tokens", send_load) <= 1.1
 
 
+_EXCEEDED_TOKEN_LIMIT = expect_failure("K2615: a rolling restart lets a tenant exceed its limit")
+
+
+@pytest.mark.parametrize("has_restarts", [False, pytest.param(True, marks=_EXCEEDED_TOKEN_LIMIT)])
+def test_limit_per_minute_survives_a_rolling_restart(has_restarts):
+    fleet = LimitedFleet(3)
+
+    async def restart_routers():
+        await asyncio.sleep(12)
+        for router_id in fleet.list_router_ids(fleet.metros) if has_restarts else []:
+            await fleet.cluster.drain("router", router_id)
+            await asyncio.sleep(1)
+            await fleet.cluster.restart("router", router_id, "intact")
+            await asyncio.sleep(6)
+
+    async def send_load():
+        # The window starts with about 1% of the limit. All other requests arrive within 55 s.
+        await fleet.send_load(2, 1)
+        await asyncio.sleep(35)
+        await asyncio.gather(fleet.send_load(20, 55), restart_routers())
+
+    assert 0.9 <= measure_share(fleet, "tokens", send_load) <= 1.1
+
+
 _UNUSABLE_LEASES = expect_failure("K1663: a killed router's lease is unusable for 80 s")
 
 
