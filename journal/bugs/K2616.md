@@ -14,6 +14,6 @@
 
 **Cause:** A router sends a receipt only when a stream ends (`_serve_stream` in `router/api/endpoints.py`), so the killed router sent none. The continuation of a cancelled request has no tokens to count. This is a larger case of [K130](K130.md), which covers only a crash just after a reply.
 
-**Test:** None yet. The simulator does not run the standby, and the bug was reproduced only with real processes.
+**Test:** `tests/simulator/test_pending_receipts.py::test_stream_that_is_cancelled_after_its_entry_router_is_killed_is_billed`, an expected failure. The simulator has no standby, so the test requests the replay itself.
 
 **Failed attempts:** None.

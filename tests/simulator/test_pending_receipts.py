@@ -11,11 +11,13 @@ from tests.support.simulation.bills import (
     ENTRY_ROUTER,
     OWNER_ROUTER,
     TOKEN_COUNT,
+    count_received_tokens,
+    create_fleet,
     run_and_read_bills,
     submit,
 )
 from tests.support.simulation.failover import cut_journal_routes
-from tests.support.simulation.receipts import bill_delivery_during_outage
+from tests.support.simulation.receipts import LONG_TOKEN_COUNT, bill_delivery_during_outage
 from tests.support.simulator import METRO, create_cluster, make_call, submit_request
 
 
@@ -148,3 +150,23 @@ def test_delivery_is_billed_if_its_router_dies_during_a_journal_outage(monkeypat
         await cluster.kill("router", OWNER_ROUTER)
 
     assert bill_delivery_during_outage(monkeypatch, OWNER_ROUTER, kill_router) == TOKEN_COUNT
+
+
+@expect_failure("K2616: the replay of a cancelled request has no tokens to count")
+def test_stream_that_is_cancelled_after_its_entry_router_is_killed_is_billed():
+    """The simulator has no standby, so the test requests the replay as the standby does."""
+    cluster, records = create_fleet(), []
+
+    async def cancel_before_replay():
+        stream = asyncio.ensure_future(submit(cluster, ENTRY_ROUTER, token_count=LONG_TOKEN_COUNT))
+        await asyncio.sleep(3)
+        cluster.routers[ENTRY_ROUTER].kill()
+        records.append(record := await stream)
+        await make_call(cluster, record, "cancel", OWNER_ROUTER)
+        cluster.routers[ENTRY_ROUTER].start()
+        await asyncio.sleep(3)
+        replay = await make_call(cluster, record, "resume", ENTRY_ROUTER, None, 0)
+        assert replay.error_code == "request_cancelled"
+
+    ((_, billed_count),) = run_and_read_bills(cluster, cancel_before_replay)[0].values()
+    assert billed_count == count_received_tokens(records[0]) > 0
