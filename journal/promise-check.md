@@ -1,4 +1,4 @@
-# The check of release 0.9.0
+# The black-box check
 
 ## Problem
 
@@ -154,3 +154,26 @@ Its cause was [K2460](bugs/K2460.md).
 
 At a0797e44, with seed 31, six of the seven failed scenarios passed, and so did `disks`. `full-journal` still failed, on [K2550](bugs/K2550.md).
 With seed 41 and four cores at d348913b, `accounts-random` and `forwarding-random` passed, and `forwarding-weights` was inconclusive again: one 503 came while a process waited 2.1 s for a core.
+
+## Release 0.10.0
+
+All 36 scenarios ran with seed 51 on three cores each, beside other work. The `accounts-*` scenarios, `moves` and the four on homes ran at ea1570ef, which has the release's source.
+The other 28 ran at d5b78c24, before the last changes to spend limits, drains and trials. **The check did not pass in full:** 31 passed, 2 were inconclusive and 3 failed. No rule was changed.
+
+| Scenario | Result |
+|---|---|
+| `stalls`, `s3-crashes` | Failed on [K440](bugs/K440.md), for one request each. Its router was killed 10 and 80 ms after the reply |
+| `homes` | Failed on [K404](bugs/K404.md), for one request |
+| `accounts-disks`, `accounts-sites` | Inconclusive: four late first tokens while processes waited for a core. Both passed when repeated on five cores |
+
+These also ran on the release's source:
+
+| Check | Result |
+|---|---|
+| `simulate-faults --seeds 50000:60000` | 10,000 passed |
+| `scripts/journal-faults --first-seed 600` | 90 rounds with 82 bad disks lost none of 91,318 writes. The longest outage was 5.9 s |
+| `scripts/test-engines`, in six parts | 1,319 tests passed, 13 were skipped and 2 failed as expected. Its recordings were not committed |
+| `scripts/demo` and the README's example on a fresh clone, and the example after an install from a wheel and from a git URL | Passed |
+
+`scripts/test` last ran on two cores at a0797e44, on a busy machine, and took 82 minutes. `test_starved_journal_wastes_little_work_and_recovers` failed there on two late starts, in a run that it marked as saturated.
+It then passed 12 of 12 times on two reserved cores, so its cause is not confirmed.

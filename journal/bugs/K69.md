@@ -8,9 +8,9 @@
 
 **Found by:** the project's records
 
-**Symptom:** `crashes` had failed and `forwarding-random` was inconclusive. Audits, hostile homes, real engines, the 1 hour limit, format 1, `--lost` and link delay have no scenario.
+**Symptom:** The run for release 0.10.0 failed on [K404](K404.md) and [K440](K440.md). Audits, hostile homes, real engines, the 1 hour limit, format 1, `--lost` and link delay have no scenario.
 
-**Cause:** [K23](K23.md), and busy cores.
+**Cause:** Those open bugs. Earlier runs also failed on [K23](K23.md), and on busy cores.
 
 **Fix:** `crashes` passes with seed 11. No scenario was added. An earlier run of all 27, with seed 1, had six failures:
 
@@ -26,7 +26,7 @@ The run for release 0.8.0, with seed 1 at commits bfd6f0f and 9c68763, passed 24
 - `stalls` failed on K440: a router was killed 13 ms after a reply.
 - `forwarding-weights` was inconclusive: one 503 came while its processes waited for a core.
 
-[promise-check.md](../promise-check.md#runs) has the runs for release 0.9.0.
+[promise-check.md](../promise-check.md#runs) has the later runs.
 
 **Test:** `scripts/check-promises crashes`
 
