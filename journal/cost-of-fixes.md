@@ -27,3 +27,19 @@ The same command ran with seeds 9721 to 9723, alternating 33e50d58 with cacb253d
 | First token p50 | 282 to 340 ms | 252 to 261 ms |
 | First token p99 | 707 to 819 ms | 691 to 704 ms |
 | Router CPU per request | 6.8 to 7.8 ms | 6.2 to 7.6 ms |
+
+## Release 0.10.0
+
+`hearthline compare` ran `realistic.toml` with seeds 9301 to 9303, alternating the releases. At 1x it measured ea1570ef, which has the release's source, and at 1.8x the earlier 2c62d458.
+At 1x, the first and third run of each release are invalid, because the hypervisor withheld a core for 0.5 to 0.7 s of one second. [docs/results.md](../docs/results.md) leaves them out, and this table does not.
+
+| | 0.9.0 at 1x | 0.10.0 at 1x | 0.9.0 at 1.8x | 0.10.0 at 1.8x |
+|---|---|---|---|---|
+| Clean | 98.06, 99.82, 99.83% | 99.82, 99.82, 99.84% | 99.16, 99.36, 99.29% | 99.68, 99.68, 99.66% |
+| First token p50 | 314, 297, 304 ms | 277, 262, 265 ms | 380, 368, 372 ms | 357, 350, 357 ms |
+| First token p99 | 770, 710, 716 ms | 697, 703, 704 ms | 770, 754, 763 ms | 728, 733, 733 ms |
+| Router CPU per request | 7.4, 8.0, 7.7 ms | 7.6, 7.4, 7.3 ms | 6.2, 6.1, 6.2 ms | 5.2, 5.3, 5.4 ms |
+| Largest router's memory | 184, 183, 199 MB | 194, 188, 192 MB | 237, 234, 239 MB | 265, 243, 247 MB |
+
+These figures include the speed work, so they do not isolate the fixes. The net costs are about 4% more memory, and batches that are about 15% slower ([K2482](bugs/K2482.md)).
+A comparison of five scenarios of `scenarios/peak` also ran, but a mistake in its command lost the results.
